@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the balancer on the load of clients, with 16 shards on three groups. */
+@Tag("slow")
 class BalancerLoadTest {
     private static final int SHARD_COUNT = 16;
     private static final int EXPORTED_KEY_COUNT = 6_000;

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.RelayMessage.RelayRequest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Each of the zones a, b and c has a coordinator, a member and two routers, and the elected coordinator is in zone a. After any one cut link or
  * blocked port, every router takes writes, also after restarts, and neither the election nor the term keeps changing.
  */
+@Tag("slow")
 class ConnectivityMatrixTest {
     private static final List<String> ZONES = List.of("a", "b", "c");
     private static final int RECOVERY_SECONDS = 12;

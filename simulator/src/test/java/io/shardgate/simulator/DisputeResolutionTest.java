@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code shard resolve} for shard 0, whose followers have an altered store and a copy of it. */
+@Tag("slow")
 class DisputeResolutionTest {
     private static final ScrubSettings SCRUB_SETTINGS = new ScrubSettings(2_000, 1_000);
 

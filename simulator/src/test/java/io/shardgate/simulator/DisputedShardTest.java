@@ -6,6 +6,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scrubs of shard 0 that meet copied stores. Group 0 also owns shard 2. */
+@Tag("slow")
 class DisputedShardTest {
     private final Scenario scenario = DamageScenario.createScenario(2, 3, new ScrubSettings(2_000, 1_000));
     private final DamageScenario damage = new DamageScenario(scenario);

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Group 0 is recovered long after its trades with group 1 were confirmed and their decisions deleted. */
+@Tag("slow")
 class HalfDoneTradeTest extends RecoveryFixture {
     private static final long CONFIRMATION_MILLIS = 5_000;
     private static final long RETENTION_MILLIS = 60_000;

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The balancer alone divides the load of one hot shard. Each group starts with a shard, and all are small, so nothing is split for its size. */
+@Tag("slow")
 class LoadSplitTest {
     private static final int OPERATIONS_PER_SECOND = 400;
 

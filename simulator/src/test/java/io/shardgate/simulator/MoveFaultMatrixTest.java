@@ -6,6 +6,7 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Hits each step of a move of shard 0, from group 0 to group 1, with each fault on each kind of process, under load. */
+@Tag("slow")
 class MoveFaultMatrixTest {
     enum FaultyRole {
         SOURCE_PRIMARY,

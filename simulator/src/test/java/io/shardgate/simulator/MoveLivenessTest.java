@@ -4,6 +4,7 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.MoveStatus;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A move of shard 0 from group 0 to group 1 ends as documented under uneven load and member failures. */
+@Tag("slow")
 class MoveLivenessTest {
     private final Scenario scenario = new Scenario(2, 2);
 

@@ -5,6 +5,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One failure at any step of the replacement of a running member needs no operator. A failed host does not return. */
+@Tag("slow")
 class ReplacementFaultMatrixTest {
     enum Step {
         FENCE,

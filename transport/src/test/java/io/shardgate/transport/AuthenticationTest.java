@@ -5,6 +5,7 @@ import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(LeakCheck.class)
+@Tag("slow")
 class AuthenticationTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final AdminMessage ADMIN_REQUEST = new AdminMessage.AdminRequest(7, new AdminCommand.InitCluster(8));

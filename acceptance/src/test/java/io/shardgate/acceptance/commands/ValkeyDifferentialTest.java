@@ -3,6 +3,7 @@ package io.shardgate.acceptance.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import net.jqwik.api.Tag;
 import io.shardgate.acceptance.commands.CommandSequences.Step;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.RunningCommand;

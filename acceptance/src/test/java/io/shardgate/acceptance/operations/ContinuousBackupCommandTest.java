@@ -7,6 +7,7 @@ import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.core.file.DurableFiles;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
+@Tag("quick")
 public class ContinuousBackupCommandTest {
     @Test
     void backupSurvivesAnAbsentDirectoryAndVerifyNamesDamage(@TempDir Path parent) throws IOException {

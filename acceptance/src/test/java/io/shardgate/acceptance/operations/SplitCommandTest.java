@@ -5,6 +5,7 @@ import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.acceptance.faults.BackgroundLoad;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
 /** Splits real stores under load and during a backup. */
+@Tag("quick")
 class SplitCommandTest {
     private static final String[] KEYS =
             IntStream.range(0, 20).mapToObj(index -> "marker:" + index).toArray(String[]::new);

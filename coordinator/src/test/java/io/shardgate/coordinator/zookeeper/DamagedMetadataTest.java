@@ -3,6 +3,7 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member whose files are damaged, or belong to another cluster, must not change what the ensemble holds. */
+@Tag("slow")
 class DamagedMetadataTest extends EnsembleTestBase {
     private static final String NEW_VALUE = "the newest value";
 

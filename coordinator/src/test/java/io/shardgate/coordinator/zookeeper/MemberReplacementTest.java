@@ -3,6 +3,7 @@ package io.shardgate.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.transport.Ports;
 import java.io.DataOutputStream;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Replacements keep the metadata and one quorum, whichever processes stop, return or belong to a copy. */
+@Tag("slow")
 class MemberReplacementTest extends EnsembleTestBase {
     private static final Map<String, String> CONTENTS = Map.of("term", "1");
     private static final int ELECTION_PORT_OFFSET = 4;

@@ -4,6 +4,7 @@ import static io.shardgate.coordinator.zookeeper.FencedSession.METADATA_PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.codec.FormatLevels;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class MetadataEpochTest extends EnsembleTestBase {
     @Test
     void epochContinuesThroughSuccessiveRestartsOfTheElectedMember() throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.transport.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class UnauthenticatedPeerTest extends EnsembleTestBase {
     private static final String SECRET = "the cluster secret";
     private static final int CLIENT_PORT_OFFSET = 2;

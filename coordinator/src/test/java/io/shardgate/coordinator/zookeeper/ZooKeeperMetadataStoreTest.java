@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,6 +20,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     @Test
     void firstStartWaitsForEveryMemberAndFailoverKeepsWrites() throws Exception {

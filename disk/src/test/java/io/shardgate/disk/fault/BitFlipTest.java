@@ -7,6 +7,7 @@ import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.openDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Damages each file of a disk. Only the part that owns the file may fail, and no part may return wrong data. */
+@Tag("slow")
 class BitFlipTest {
     private static final int FLIPS_PER_FILE = 12;
     private static final Pattern FULLY_CHECKSUMMED_NAME =

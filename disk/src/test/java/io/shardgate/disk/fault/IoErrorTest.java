@@ -3,6 +3,7 @@ package io.shardgate.disk.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.disk.fault.DiskWorkload.Operation;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.file.SpaceReserve;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class IoErrorTest extends InterceptorTestBase {
     private static final int CRASH_STATE_COUNT = 20;
 

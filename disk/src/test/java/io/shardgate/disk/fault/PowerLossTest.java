@@ -1,5 +1,6 @@
 package io.shardgate.disk.fault;
 
+import org.junit.jupiter.api.Tag;
 import io.shardgate.disk.fault.DiskWorkload.Operation;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A seed determines the operations and the random choices, but not the timing of the background threads. */
+@Tag("slow")
 class PowerLossTest extends InterceptorTestBase {
     private static final int ROUND_COUNT = 3;
     private static final int OPERATIONS_PER_ROUND = 60;
