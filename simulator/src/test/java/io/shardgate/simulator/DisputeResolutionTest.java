@@ -3,7 +3,6 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
@@ -22,6 +21,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -3,7 +3,6 @@ package io.shardgate.acceptance.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import net.jqwik.api.Tag;
 import io.shardgate.acceptance.commands.CommandSequences.Step;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.RunningCommand;
@@ -18,6 +17,7 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.Tag;
 import net.jqwik.api.Tuple;
 import net.jqwik.api.lifecycle.AddLifecycleHook;
 import net.jqwik.api.lifecycle.AfterContainer;

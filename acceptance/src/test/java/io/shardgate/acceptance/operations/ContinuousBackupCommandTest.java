@@ -7,7 +7,6 @@ import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.core.file.DurableFiles;
@@ -19,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;

@@ -3,7 +3,6 @@ package io.shardgate.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.transport.Ports;
 import java.io.DataOutputStream;
@@ -20,6 +19,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Replacements keep the metadata and one quorum, whichever processes stop, return or belong to a copy. */

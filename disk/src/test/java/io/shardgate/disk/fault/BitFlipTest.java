@@ -7,7 +7,6 @@ import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.openDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

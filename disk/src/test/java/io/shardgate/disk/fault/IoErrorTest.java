@@ -3,13 +3,13 @@ package io.shardgate.disk.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.disk.fault.DiskWorkload.Operation;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,11 +1,11 @@
 package io.shardgate.disk.fault;
 
-import org.junit.jupiter.api.Tag;
 import io.shardgate.disk.fault.DiskWorkload.Operation;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import java.io.IOException;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
