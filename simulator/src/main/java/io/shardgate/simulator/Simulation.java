@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
@@ -124,6 +125,9 @@ public final class Simulation {
         cluster.setRecordLifetime(random.chooseElement(List.of(RecordLifetime.values())));
         if (random.nextBoolean(0.4)) {
             cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
+        }
+        if (random.nextBoolean(0.25)) {
+            cluster.listStorageHosts().forEach(StorageHost::enableYielding);
         }
         if (features.hasThirdCopyBatching()) {
             long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;

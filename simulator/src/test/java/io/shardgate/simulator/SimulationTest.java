@@ -30,6 +30,7 @@ class SimulationTest {
             "balancer.started",
             "shardgate_pipelined_batches_total",
             "shardgate_late_acks_total",
+            "process.yield",
             "admin.UpgradeCluster.Done");
 
     /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */

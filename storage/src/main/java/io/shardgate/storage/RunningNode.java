@@ -70,6 +70,7 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.SavedClockHistory;
 import io.shardgate.storage.state.ShardState;
 import io.shardgate.storage.state.UnusedStores;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     /** Also covers the first writes after a move's switch, for which the followers run cold code. */
     private static final long THIRD_COPY_EXPEDITION_NANOS = 2 * NodeContext.SECOND;
+
+    /** Keeps the reports to the peers well within the silence that those tolerate. */
+    private static final int EMPTY_TICKS_PER_MAINTENANCE = 4;
 
     private record PendingSwitchover(Peer coordinator, String nodeId) {}
 
@@ -106,11 +110,17 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
+    private final List<Runnable> tickTasks;
+
+    /** What an idle member without a store does in most ticks. */
+    private final List<Runnable> livenessTasks;
     /** Present exactly while the node is a serving primary. */
     private @Nullable MoveManager moves;
 
     private @Nullable PendingSwitchover switchover;
     private String loggedJoinRefusal = "";
+    private long emptyTickCount;
+    private boolean isReportDue;
     private boolean isShuttingDown;
     private boolean areStateFilesDuplicated;
 
@@ -143,6 +153,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.reporter = new StatusReporter(context, data, roles, levelGate);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
+        this.tickTasks = createTickTasks();
+        this.livenessTasks = List.of(this::startTick, this::tickRole, requests::handleTick, backup::handleTick, this::finishTick);
         this.self = new Peer() {
             @Override
             public void sendMessage(Message message) {
@@ -375,17 +387,51 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     @Override
-    public void handleTick() {
-        boolean isReportDue = heartbeats.pollReport(isReady() && !isShuttingDown ? roles.getRole() : null);
+    public List<Runnable> listTickTasks() {
+        boolean isEmpty = ticks.isIdle() && data.state().listShards().isEmpty() && data.replicas().listReplicas().isEmpty();
+        emptyTickCount = isEmpty ? emptyTickCount + 1 : 0;
+        return emptyTickCount % EMPTY_TICKS_PER_MAINTENANCE == 0 ? tickTasks : livenessTasks;
+    }
+
+    private List<Runnable> createTickTasks() {
+        return List.of(
+                this::startTick,
+                this::tickRole,
+                requests::handleTick,
+                this::reportCommitLatency,
+                repairs::handleTick,
+                roles::verifyStores,
+                recovery::handleTick,
+                () -> data.state().getChildStores().handleTick(),
+                backup::handleTick,
+                () -> scrubber.handleTick(roles.findServingPrimary()),
+                exports::updateExports,
+                data.replicas()::startApply,
+                this::compactLog,
+                this::rotateLog,
+                unusedStores::handleTick,
+                pools::createProposedStores,
+                this::duplicateStateFilesIfDue,
+                savedClockHistory::saveIfDue,
+                this::finishTick);
+    }
+
+    private void startTick() {
+        isReportDue = heartbeats.pollReport(isReady() && !isShuttingDown ? roles.getRole() : null);
         if (isReportDue) {
             coordinator.requestHeartbeat(false);
         }
+    }
+
+    private void tickRole() {
         context.space().updateLevel(data.replicas().getTailBytes());
         Role role = roles.getRole();
         if (role != null) {
             role.handleTick();
         }
-        requests.handleTick();
+    }
+
+    private void reportCommitLatency() {
         Primary servingPrimary = roles.findServingPrimary();
         repairs.getPeerReports()
                 .setCommitLatencyNanos(
@@ -393,39 +439,37 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         if (servingPrimary != null && repairs.getPeerReports().hasRebuildingPeer()) {
             repairs.getPeerReports().setSlowIntervalCount(servingPrimary.pollSlowIntervalCount());
         }
-        repairs.handleTick();
-        roles.verifyStores();
-        recovery.handleTick();
-        data.state().getChildStores().handleTick();
-        backup.handleTick();
-        scrubber.handleTick(servingPrimary);
-        exports.updateExports();
-        data.replicas().startApply();
+    }
+
+    private void compactLog() {
+        long followerIndex = roles.getRole() instanceof Primary primary
+                ? primary.getRetainedIndex()
+                : repairs.getPeerReports().getRetainedIndex();
         data.compactor()
                 .compactLog(
-                        Math.min(
-                                backup.getRetainedIndex(),
-                                role instanceof Primary primary
-                                        ? primary.getRetainedIndex()
-                                        : repairs.getPeerReports().getRetainedIndex()),
+                        Math.min(backup.getRetainedIndex(), followerIndex),
                         Math.min(
                                 repairs.getRetainedIndex(),
                                 data.state().getChildStores().getRetainedIndex()));
+    }
+
+    private void rotateLog() {
         if (context.space().getLevel() == SpaceLevel.NORMAL) {
             data.log().raiseFormatLevel(data.state().getFormatLevel());
         }
+        Primary servingPrimary = roles.findServingPrimary();
         if (logRotation.rotateIfDue() && servingPrimary != null) {
             servingPrimary.refreshCommitLatency();
         }
-        unusedStores.handleTick();
-        pools.createProposedStores();
-        duplicateStateFilesIfDue();
-        savedClockHistory.saveIfDue();
+    }
+
+    private void finishTick() {
         timings.handleTick(isReportDue);
         boolean hasRunningMoves = hasRunningMoves();
         if (hasRunningMoves) {
             expediteThirdCopy();
         }
+        Role role = roles.getRole();
         if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves) {
             ticks.recordActivity();
         }

@@ -37,6 +37,11 @@ public interface Environment {
     /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
     void scheduleTask(long delayNanos, Runnable task);
 
+    /** Returns for how long work that no client waits for should run before it yields to other events. */
+    default long getTimeSliceNanos() {
+        return 150_000;
+    }
+
     /** Runs {@code task} after the events that are ready now, and before buffered messages are flushed. */
     void deferTask(Runnable task);
 

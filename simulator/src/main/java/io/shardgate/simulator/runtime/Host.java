@@ -28,6 +28,7 @@ public abstract class Host {
     private int maxFormatLevel = FormatLevels.MAX_SUPPORTED;
     private Location location = Location.UNKNOWN;
     private boolean isCpuMeasured;
+    boolean isAlwaysYielding;
     private long cpuNanos;
     private Runnable exitListener = () -> {};
 
@@ -59,6 +60,11 @@ public abstract class Host {
 
     public final String getNodeId() {
         return nodeId;
+    }
+
+    /** Lets other events run between any two tasks of a tick, as on a slow core. */
+    public final void enableYielding() {
+        isAlwaysYielding = true;
     }
 
     public final String getAddress() {

@@ -203,6 +203,15 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public long getTimeSliceNanos() {
+        if (!host.isAlwaysYielding) {
+            return Long.MAX_VALUE;
+        }
+        context.coverage().countEvent("process.yield");
+        return 0;
+    }
+
+    @Override
     public void deferTask(Runnable task) {
         context.scheduler().scheduleAction(10 * MICROSECOND, () -> runEvent(task));
     }

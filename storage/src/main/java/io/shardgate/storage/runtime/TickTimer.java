@@ -4,6 +4,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.TaskScope;
+import java.util.List;
 
 /**
  * Runs a node's periodic work every 100 ms, and every 300 ms after a second without activity. The heartbeats follow the
@@ -22,12 +23,13 @@ public final class TickTimer {
         /** Runs at each tick, once for every step since the last one. {@code step} counts from 0 in each second. */
         void handleStep(int step);
 
-        /** Runs after the tick's steps. */
-        void handleTick();
+        /** Returns the tasks that follow the tick's steps. Other events may run between them. */
+        List<Runnable> listTickTasks();
     }
 
     private final TaskScope.RestartableTimer timer;
     private final Listener listener;
+    private final SlicedTasks tickTasks;
     private int nextStep;
     private int remainingActiveTickCount = STEPS_PER_SECOND;
     private boolean isIdle;
@@ -37,6 +39,7 @@ public final class TickTimer {
     public TickTimer(Environment environment, Listener listener) {
         this.timer = new TaskScope(environment).createTimer(() -> runTick(pendingStepCount));
         this.listener = listener;
+        this.tickTasks = new SlicedTasks(environment);
     }
 
     /** Runs the first tick. */
@@ -53,6 +56,10 @@ public final class TickTimer {
         }
     }
 
+    public boolean isIdle() {
+        return isIdle;
+    }
+
     private void runTick(int stepCount) {
         remainingActiveTickCount = Math.max(0, remainingActiveTickCount - 1);
         isIdle = remainingActiveTickCount == 0;
@@ -61,7 +68,7 @@ public final class TickTimer {
             listener.handleStep(nextStep);
             nextStep = (nextStep + 1) % STEPS_PER_SECOND;
         }
-        listener.handleTick();
+        tickTasks.startTasks(listener.listTickTasks());
     }
 
     private void scheduleTick(int stepCount) {
