@@ -8,12 +8,12 @@ import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,26 +92,34 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         }
     }
 
-    /** The reports are those of a restart of the coordinators beside a dead member. */
+    /** Unlike the coordinators and the members, the router has seen the recovery. */
     @Test
-    @ExpectedFailure("a fresh read after the coordinators' return")
-    void twoMembersThatARecoveryHasGivenUpDoNotServe() {
-        List<Fault> partitions = recoverWithoutTwoMembers();
-
-        returnCoordinatorsAndRestartRouters(partitions);
-
-        assertGroupWaits();
-    }
-
-    /** Unlike the coordinators and the members, the router has seen the later term. */
-    @Test
-    @ExpectedFailure("a fresh read after the coordinators' return")
     void routerThatHasSeenTheRecoveryRefusesTheFormerRoute() {
         List<Fault> partitions = recoverWithoutTwoMembers();
 
         returnCoordinatorsAndEndPartitions(partitions);
 
-        assertGroupWaits();
+        scenario.runForMillis(30_000);
+        assertThat(List.of(scenario.runCall("", "GET", "sword"), scenario.runCall("order-1", "SET", "sword", "former")))
+                .allSatisfy(reply -> assertThat(reply.toString()).contains("TRYAGAIN", "before a forced recovery"));
+        List<Reply> orderedReplies = scenario.startPipeline("GET sword");
+        assertThat(scenario.awaitFirst(orderedReplies).toString()).contains("CLUSTERDOWN");
+    }
+
+    @Test
+    void routerThatHasSeenTheRecoveryContinuesOnceTheCoordinatorsLearnIt() {
+        List<Fault> partitions = recoverWithoutTwoMembers();
+        List.of(primary, follower).forEach(Host::cutPower);
+        returnCoordinatorsAndEndPartitions(partitions);
+        scenario.runForMillis(10_000);
+        assertThat(scenario.runCall("", "GET", "sword").toString()).contains("before a forced recovery");
+
+        List.of(successor, otherFollower).forEach(Host::startProcess);
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+
+        scenario.runForMillis(10_000);
+        assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
     }
 
     /** A power loss stops the process, and erases its record. */

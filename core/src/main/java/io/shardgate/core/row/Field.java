@@ -2,12 +2,13 @@ package io.shardgate.core.row;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** An entry of {@link FieldRows}: the name as a RESP bulk string, and the value as one whose type byte is that of its kind. */
 public record Field(byte[] name, Kind kind, byte[] value) {
     /** The size of an entry with an empty name and an empty value. */
-    static final int MIN_ENCODED_BYTES = 12;
+    public static final int MIN_ENCODED_BYTES = 12;
 
     static final int CRLF_BYTES = 2;
 
@@ -18,7 +19,12 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         VALUE('$'),
         /** The value is in other rows, which these bytes name. */
         REFERENCE('&'),
-        DELETION('_');
+        DELETION('_'),
+        /**
+         * Changes the value of an existing field, and occurs only in appended fragments of directories: how many bytes are kept at its
+         * start and at its end (numbers), and the bytes between those.
+         */
+        SPLICE('~');
 
         final byte code;
 
@@ -31,6 +37,7 @@ public record Field(byte[] name, Kind kind, byte[] value) {
                 case '$' -> VALUE;
                 case '&' -> REFERENCE;
                 case '_' -> DELETION;
+                case '~' -> SPLICE;
                 default -> throw new IllegalArgumentException("code=" + code + " names no kind of field");
             };
         }
@@ -66,6 +73,22 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         return getStringBytes(name.length) + getStringBytes(value.length);
     }
 
+    /** Returns the entry that gives this field {@code newValue}, which must differ from its value. */
+    public Field createSplice(byte[] newValue) {
+        int prefixBytes = Arrays.mismatch(value, newValue);
+        int suffixBytes = 0;
+        while (prefixBytes + suffixBytes < Math.min(value.length, newValue.length)
+                && value[value.length - 1 - suffixBytes] == newValue[newValue.length - 1 - suffixBytes]) {
+            suffixBytes++;
+        }
+        int insertedBytes = newValue.length - prefixBytes - suffixBytes;
+        ByteBuffer output = ByteBuffer.allocate(2 * RowNumbers.MAX_BYTES + insertedBytes);
+        RowNumbers.writeNumber(output, prefixBytes);
+        RowNumbers.writeNumber(output, suffixBytes);
+        output.put(newValue, prefixBytes, insertedBytes);
+        return new Field(name, Kind.SPLICE, RowNumbers.copyWrittenBytes(output));
+    }
+
     /** Returns the offset after the entry. */
     int encodeEntry(byte[] output, int offset) {
         return encodeString(output, encodeString(output, offset, Kind.VALUE, name), kind, value);
@@ -84,15 +107,29 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         return getStringHeaderBytes(length) + length + CRLF_BYTES;
     }
 
-    private static int encodeString(byte[] output, int offset, Kind kind, byte[] content) {
-        int contentOffset = offset + getStringHeaderBytes(content.length);
+    /** Returns the offset of the content. */
+    static int encodeStringHeader(byte[] output, int offset, Kind kind, int length) {
+        int contentOffset = offset + getStringHeaderBytes(length);
         output[offset] = kind.code;
-        for (int index = contentOffset - CRLF_BYTES - 1, rest = content.length; index > offset; index--, rest /= 10) {
+        for (int index = contentOffset - CRLF_BYTES - 1, rest = length; index > offset; index--, rest /= 10) {
             output[index] = (byte) ('0' + rest % 10);
         }
-        int endOffset = contentOffset + content.length + CRLF_BYTES;
         output[contentOffset - 2] = '\r';
         output[contentOffset - 1] = '\n';
+        return contentOffset;
+    }
+
+    static int decodeLength(ByteBuffer source, int stringOffset) {
+        int length = 0;
+        for (int offset = stringOffset + 1; source.get(offset) != '\r'; offset++) {
+            length = length * 10 + source.get(offset) - '0';
+        }
+        return length;
+    }
+
+    private static int encodeString(byte[] output, int offset, Kind kind, byte[] content) {
+        int contentOffset = encodeStringHeader(output, offset, kind, content.length);
+        int endOffset = contentOffset + content.length + CRLF_BYTES;
         System.arraycopy(content, 0, output, contentOffset, content.length);
         output[endOffset - 2] = '\r';
         output[endOffset - 1] = '\n';
@@ -100,13 +137,8 @@ public record Field(byte[] name, Kind kind, byte[] value) {
     }
 
     private static byte[] decodeString(ByteBuffer source, int offset) {
-        int length = 0;
-        int index = offset + 1;
-        for (byte digit = source.get(index); digit != '\r'; digit = source.get(++index)) {
-            length = length * 10 + digit - '0';
-        }
-        byte[] content = new byte[length];
-        source.get(index + CRLF_BYTES, content);
+        byte[] content = new byte[decodeLength(source, offset)];
+        source.get(offset + getStringHeaderBytes(content.length), content);
         return content;
     }
 }
