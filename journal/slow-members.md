@@ -46,3 +46,13 @@ probe's write p99 went from 27-32 to 33-36 ms. Blocked table files are covered b
   Afterwards, 55 s of saturating purchases and a 70 s run of real players with its bulk load caused no switchover.
 - **Two surveys of slow answers took only 0.2 s,** so a short network delay would have changed the primary. The second now waits for
   the next alert.
+
+## A member's own disk traffic
+
+On separate machines, three primaries under heavy writes were replaced without a fault, because one "syncs its log slowly". Those runs were not traced, but two things made that measurement depend on the role:
+
+- It ended when the event loop ran the sync's callback, so it included the queue of the busiest loop. It now ends on the log thread.
+- A compaction, a copy or the primary's cold reads delay syncs, and 0.7 s of that is a verdict. Each member now reports its process's disk traffic, and slow syncs do not count while it
+  exceeds both peers' by 16 MiB/s. A disk that is really slow cannot sustain that lead.
+
+Comparing with the peers' own worst recent syncs was not built, because a first compaction has no such history. Only the simulator has tested the change.

@@ -24,6 +24,7 @@ import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.codec.UnsupportedFormatException;
+import io.shardgate.core.runtime.Release;
 import io.shardgate.transport.HostNames;
 import io.shardgate.transport.HostPort;
 import java.io.IOException;
@@ -118,7 +119,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
 
     @Override
     public String[] getVersion() {
-        return new String[] {"shardgate " + getClass().getPackage().getImplementationVersion()};
+        return new String[] {"shardgate " + Release.VERSION};
     }
 
     /**

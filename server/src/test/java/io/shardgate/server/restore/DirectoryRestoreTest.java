@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.storage.state.MemberIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -253,6 +254,6 @@ class DirectoryRestoreTest {
         assertThatThrownBy(() -> repetition.assignClusterId(NEW_CLUSTER_ID + 1))
                 .hasMessageContaining(nodeDirectory + " has clusterId=7");
         repetition.assignClusterId(NEW_CLUSTER_ID);
-        assertThat(BackupInspector.readMember(secondDirectory).clusterId()).isEqualTo(NEW_CLUSTER_ID);
+        assertThat(MemberDirectories.readMember(secondDirectory).clusterId()).isEqualTo(NEW_CLUSTER_ID);
     }
 }

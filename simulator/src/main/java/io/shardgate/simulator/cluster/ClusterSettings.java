@@ -6,7 +6,11 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.TimingSettings;
 
-/** The size and behavior of a simulated cluster. */
+/**
+ * The size and behavior of a simulated cluster.
+ *
+ * @param membersPerProcess so many of the first groups are in the same three processes
+ */
 public record ClusterSettings(
         int groupCount,
         int routerCount,
@@ -16,7 +20,8 @@ public record ClusterSettings(
         DiskSettings disk,
         StorageLimits limits,
         PlacementSettings placement,
-        PoolSettings pools) {
+        PoolSettings pools,
+        int membersPerProcess) {
     public static ClusterSettings createDefault(int groupCount, int routerCount, int shardCount) {
         return new ClusterSettings(
                 groupCount,
@@ -27,7 +32,8 @@ public record ClusterSettings(
                 DiskSettings.DEFAULT,
                 StorageLimits.DEFAULT,
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE);
+                PoolSettings.NONE,
+                1);
     }
 
     public ClusterSettings withBehavior(TimingSettings newTiming, DiskSettings newDisk, StorageLimits newLimits) {
@@ -40,7 +46,8 @@ public record ClusterSettings(
                 newDisk,
                 newLimits,
                 placement,
-                pools);
+                pools,
+                membersPerProcess);
     }
 
     /** Returns whether a spare replaces a member within the duration of a simulation. */
@@ -50,12 +57,44 @@ public record ClusterSettings(
 
     public ClusterSettings withPlacement(PlacementSettings newPlacement) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement, pools);
+                groupCount,
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                newPlacement,
+                pools,
+                membersPerProcess);
     }
 
     public ClusterSettings withPools(PoolSettings newPools) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, newPools);
+                groupCount,
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                placement,
+                newPools,
+                membersPerProcess);
+    }
+
+    public ClusterSettings withMembersPerProcess(int memberCount) {
+        return new ClusterSettings(
+                Math.max(groupCount, memberCount),
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                placement,
+                pools,
+                memberCount);
     }
 
     public int getDefaultShardCount() {
@@ -72,6 +111,7 @@ public record ClusterSettings(
                 DiskSettings.createRandom(random),
                 StorageLimits.createRandom(random),
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE);
+                PoolSettings.NONE,
+                1);
     }
 }
