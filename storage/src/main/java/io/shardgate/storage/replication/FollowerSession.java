@@ -9,7 +9,6 @@ import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
-import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.RecoveryPoint;
@@ -65,7 +64,6 @@ final class FollowerSession {
     private final Role.Listener listener;
     private final PrimaryLink primary;
     private final long term;
-    private final CoalescedTask submitTask;
     private final DelayInjector<Append> delayInjector;
 
     private State state = State.SYNCING;
@@ -108,7 +106,6 @@ final class FollowerSession {
         this.primary = primary;
         this.term = announcement.term();
         this.recoveries = announcement.recoveries();
-        this.submitTask = new CoalescedTask(context.environment(), this::submitLog);
         this.delayInjector = new DelayInjector<>(context, this::appendEntries);
     }
 
@@ -239,9 +236,7 @@ final class FollowerSession {
         if (getDurableMatchIndex() > acknowledgedIndex) {
             sendAck(0);
         }
-        if (log.getSubmittedIndex() < log.getLastIndex()) {
-            submitTask.deferRun();
-        }
+        submitLog();
         checkVerification();
     }
 
@@ -370,9 +365,8 @@ final class FollowerSession {
             matchIndex = log.appendEntry(entry);
             context.space().recordAppend(entry.payload().length);
         }
-        if (log.getSubmittedIndex() < matchIndex) {
-            submitTask.deferRun();
-        }
+        // The disk works while the loop applies the entries that have committed.
+        submitLog();
         advanceCommit(append.commitIndex());
     }
 
@@ -381,7 +375,7 @@ final class FollowerSession {
     }
 
     private void submitLog() {
-        if (state != State.CLOSED && !log.isWriting()) {
+        if (!log.isWriting()) {
             log.submitBatch();
         }
     }
