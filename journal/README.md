@@ -115,6 +115,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 
 - [Log format](log-format.md)
 - [Pipelined commits, and a lazy third copy by default](commit-pipeline.md)
+- [Rare code on the event loop](tick-slices.md)
 - [Log retention and restart time](log-retention.md)
 - [Memory of a restart](log-recovery-memory.md)
 - [Shard stores and checkpoint transfer](shard-stores.md)

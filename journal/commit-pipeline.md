@@ -38,3 +38,19 @@ share of the third member is the reliable figure. CPU time is in µs for each op
 | | And the lazy copy | 1.32 | 62 + 28 | 30 + 26 | 8 + 4 | 238 |
 
 On loopback, the pipeline makes about 40% more commits at 8,000 writes/s, and the lazy copy pays for them. At the lower load, the routers' tick spaces the batches, so it changes nothing.
+
+## Together
+
+`tools/measure.py cost-6400` with three routers of one loop, 31,000 players, 18 s of warm-up and 5 s measured, alternating on a 32-core machine. The later build also has [one write for each sync](log-format.md#one-write-for-each-sync),
+[sliced ticks](tick-slices.md), and followers that start their sync before they apply. CPU time includes the coordinators and the compilers. The first two earlier runs waited 44 and 36 s for the host's cores, and the others 2 to 13 s, so
+the last run is the fair one.
+
+| | Before (456fc453) | After |
+|---|---|---|
+| µs for each operation | 389, 371, 343 | 307, 287, 277 |
+| Write p50, ms | 3.04, 2.51, 2.14 | 2.08, 2.04, 1.92 |
+| Write p99, ms | 11.9, 5.6, 5.4 | 5.0, 4.3, 4.1 |
+| Read p99, ms | 7.1, 3.7, 3.3 | 3.1, 3.0, 2.7 |
+
+What stands in the way of 1.1 ms: the routers' tick holds a request for 0.7 ms on average; without it, at 8,000 writes/s, the median was 1.2 to 1.3 ms. The effect on the slowest write of a move, and
+that of a real network, were not measured.
