@@ -154,7 +154,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.tickTasks = createTickTasks();
-        this.livenessTasks = List.of(this::startTick, this::tickRole, requests::handleTick, backup::handleTick, this::finishTick);
+        this.livenessTasks =
+                List.of(this::startTick, this::tickRole, requests::handleTick, backup::handleTick, this::finishTick);
         this.self = new Peer() {
             @Override
             public void sendMessage(Message message) {
@@ -389,7 +390,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public List<Runnable> listTickTasks() {
-        boolean isEmpty = ticks.isIdle() && data.state().listShards().isEmpty() && data.replicas().listReplicas().isEmpty();
+        boolean isEmpty = ticks.isIdle()
+                && data.state().listShards().isEmpty()
+                && data.replicas().listReplicas().isEmpty();
         emptyTickCount = isEmpty ? emptyTickCount + 1 : 0;
         return emptyTickCount % EMPTY_TICKS_PER_MAINTENANCE == 0 ? tickTasks : livenessTasks;
     }
