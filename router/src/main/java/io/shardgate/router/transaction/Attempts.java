@@ -183,6 +183,8 @@ final class Attempts {
     private final class PendingAttempt implements PrepareQueues.Waiter {
         private final List<List<ByteBuffer>> keysByPart;
         private final Consumer<Votes> callback;
+        private final boolean isOrdered = request.isOrdered();
+        private final long halfTimeoutNanos = startNanos + (request.clientDeadlineNanos() - startNanos) / 2;
 
         PendingAttempt(List<List<ByteBuffer>> keysByPart, Consumer<Votes> callback) {
             this.keysByPart = keysByPart;
@@ -202,18 +204,19 @@ final class Attempts {
 
         @Override
         public boolean isOrdered() {
-            return request.isOrdered();
+            return isOrdered;
         }
 
-        /** A {@code CALL} needs the second half of its timeout for its two phases. */
+        /** A {@code CALL} needs the second half of its timeout for its two phases. Thousands are checked together, so that reads one field. */
         @Override
         public boolean isLate(long nowNanos) {
-            return isOverdue() || (!isOrdered() && nowNanos - startNanos > request.clientDeadlineNanos() - nowNanos);
+            return isOrdered ? isOverdue() : nowNanos - halfTimeoutNanos > 0;
         }
 
         @Override
         public void endWait(boolean isRefused) {
             if (isRefused) {
+                context.metrics().refusalCounter().accept(1);
                 callback.accept(new Votes(createAttempt(), List.of(), KEY_CONTENDED));
             } else {
                 recordWait();

@@ -8,6 +8,7 @@ record TransactionMetrics(
         LongConsumer writeCounter,
         LongConsumer readCounter,
         LongConsumer retryCounter,
+        LongConsumer refusalCounter,
         LongConsumer queryCounter,
         LongConsumer incompleteCounter) {
     static TransactionMetrics createMetrics(Metrics metrics) {
@@ -17,6 +18,9 @@ record TransactionMetrics(
                 metrics.createCounter("shardgate_router_transactions_total", help, "kind", "read"),
                 metrics.createCounter(
                         "shardgate_router_transaction_retries_total", "Attempts of transactions that were repeated"),
+                metrics.createCounter(
+                        "shardgate_router_contended_transactions_total",
+                        "Transactions that were refused after a wait for a contended key"),
                 metrics.createCounter(
                         "shardgate_router_transaction_queries_total",
                         "Lookups of the outcome of an unresolved attempt"),
