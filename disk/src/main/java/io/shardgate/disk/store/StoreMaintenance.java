@@ -74,6 +74,10 @@ final class StoreMaintenance implements AutoCloseable {
         memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);
     }
 
+    void requestUpdate() {
+        memoryThread.requestRun();
+    }
+
     void scheduleCleanup() {
         cleanupThread.requestDelayedRun(idleDelay);
     }
