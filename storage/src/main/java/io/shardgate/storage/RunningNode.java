@@ -49,6 +49,7 @@ import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
+import io.shardgate.storage.move.MoveCompactions;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
 import io.shardgate.storage.recovery.ReceiptService;
@@ -410,6 +411,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 backup::handleTick,
                 () -> scrubber.handleTick(roles.findServingPrimary()),
                 exports::updateExports,
+                () -> MoveCompactions.updateStores(context, data),
                 data.replicas()::startApply,
                 this::compactLog,
                 this::rotateLog,
