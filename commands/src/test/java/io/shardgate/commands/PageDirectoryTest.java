@@ -83,6 +83,31 @@ class PageDirectoryTest {
     }
 
     @Test
+    void counterAmongRandomNamesIsIncrementedWithoutItsPage() {
+        createInventory(shard, PageDirectoryTest::createUuid, ITEM_COUNT);
+        shard.runLine("HSET bag potions 7");
+        shard.lookedUpTables.clear();
+
+        assertThat(shard.runLine("HINCRBY bag potions 3")).isEqualTo(":10");
+        assertThat(shard.lookedUpTables).doesNotContain(RowTables.PAGES);
+    }
+
+    @Test
+    void largeValueReplacesItsOwnRowWithoutAnyRead() {
+        createInventory(shard, index -> "item:" + index, ITEM_COUNT);
+        shard.runLine("HSET bag item:1 " + "a".repeat(4_000));
+        shard.lookedUpTables.clear();
+
+        assertThat(shard.runLine("HSET bag item:1 " + "b".repeat(4_000))).isEqualTo(":0");
+
+        assertThat(shard.lookedUpTables).doesNotContain(RowTables.PAGES, RowTables.CHUNKS);
+        assertThat(shard.countRows("J")).isOne();
+        assertThat(shard.runLine("HGETALL bag")).startsWith("%2000 ").contains(" item:1 $4000 " + "b".repeat(4_000));
+        assertThat(shard.runLine("HSET bag item:1 small")).isEqualTo(":0");
+        assertThat(shard.countRows("J")).isZero();
+    }
+
+    @Test
     void readsIgnoreTheDirectory() {
         createInventory(shard, index -> "item:" + index, ITEM_COUNT);
         shard.lookedUpTables.clear();
@@ -102,7 +127,7 @@ class PageDirectoryTest {
             shard.runTxn("HSET bag " + createUuid(index) + " " + ITEM, "HDEL bag item:" + index);
         }
 
-        assertThat(countFoldedBytes(RowTables.DIRECTORIES)).isBetween(1L, countFoldedBytes(RowTables.PAGES) / 24);
+        assertThat(countFoldedBytes(RowTables.DIRECTORIES)).isBetween(1L, countFoldedBytes(RowTables.PAGES) / 20);
     }
 
     @Test
@@ -212,7 +237,7 @@ class PageDirectoryTest {
             case 0 -> Long.toString(random.nextLong() >> random.nextInt(64));
             case 1 -> "v".repeat(1 + random.nextInt(30));
             case 2 -> "w".repeat(1 + random.nextInt(400));
-            default -> "z".repeat(random.nextInt(10) == 0 ? 9_000 : 600);
+            default -> "z".repeat(List.of(600, 600, 600, 2_000, 2_000, 9_000).get(random.nextInt(6)));
         };
     }
 

@@ -2,7 +2,6 @@ package io.shardgate.commands.execution;
 
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.StoredHash;
-import io.shardgate.core.row.FieldRecord;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandType;
@@ -10,7 +9,6 @@ import io.shardgate.protocol.command.GuardOperator;
 import io.shardgate.protocol.command.ScanCursors;
 import io.shardgate.protocol.command.ScanOptions;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** The commands on one hash. Each one fails, if at all, before it changes a row. The caller saves the hash. */
@@ -83,12 +81,7 @@ final class HashCommands {
     }
 
     private static void writePairs(StoredHash hash, Reply reply) {
-        List<FieldRecord> records = hash.listPlainRecords();
-        if (records != null) {
-            reply.writeBodies(records);
-            return;
-        }
-        hash.visitFields((name, value) -> {
+        hash.visitPairs(reply::writeBodies, (name, value) -> {
             reply.writeValue(name);
             reply.writeValue(value.get());
         });

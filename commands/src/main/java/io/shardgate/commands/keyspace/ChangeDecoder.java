@@ -35,6 +35,9 @@ public final class ChangeDecoder {
         @Nullable
         KeyHead head;
 
+        @Nullable
+        ValueRows valueRows;
+
         boolean isWhole;
 
         /** Whether a change has replaced the row of the head. */
@@ -121,7 +124,9 @@ public final class ChangeDecoder {
         changed.head = head;
         changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
         if (head.encoding() == KeyHead.Encoding.PAGED_HASH) {
-            byte[] prefix = PagedFields.createPagePrefix(head, RowTables.getTagPrefix(change.key()));
+            ObjectId objectId = PagedFields.readObjectId(head);
+            changed.valueRows = ValueRows.openRows(objectId, RowTables.getTagPrefix(change.key()));
+            byte[] prefix = objectId.createKeyPrefix(RowTables.PAGES, RowTables.getTagPrefix(change.key()));
             Predicate<RowChange> isOwnPage = page -> page.isWithin(prefix, RowTables.createPrefixEnd(prefix));
             pageChanges.stream().filter(isOwnPage).forEach(page -> addChangedFields(changed, page.value()));
             pageChanges.removeIf(isOwnPage);
@@ -149,12 +154,19 @@ public final class ChangeDecoder {
                         changed.isWhole,
                         changed.fields.values().stream()
                                 .filter(field -> !changed.isWhole || field.kind() != Field.Kind.DELETION)
-                                .map(field -> field.kind() == Field.Kind.REFERENCE
-                                        ? Field.createValue(field.name(), takeLongValue(field.value()))
-                                        : field)
+                                .map(field -> resolveReference(field, changed))
                                 .toList(),
                         head.deadlineMillis());
         };
+    }
+
+    /** A value row is in the entry that sets its field. */
+    private Field resolveReference(Field field, ChangedKey changed) {
+        if (ValueRows.hasValueRow(field)) {
+            byte[] key = Objects.requireNonNull(changed.valueRows).createKey(field.name());
+            return Field.createValue(field.name(), Objects.requireNonNull(chunks.remove(key)));
+        }
+        return field.kind() == Field.Kind.REFERENCE ? Field.createValue(field.name(), takeLongValue(field.value())) : field;
     }
 
     private byte[] takeLongValue(byte[] reference) {

@@ -137,7 +137,7 @@ final class HashPages {
 
     /** Lets the reader load all pages together, unless there are too many for that. */
     void prefetchPages(boolean needsAllPages) {
-        if (splitNodes.cardinality() < HEAD_NODE_LIMIT - 1) {
+        if (hasFewPages()) {
             rows.prefetchRows(keyPrefix, needsAllPages);
         }
     }
@@ -158,6 +158,10 @@ final class HashPages {
         } else if (2 * namedPageCount < pageCount && mayLoadAllPages) {
             prefetchPages(true);
         }
+    }
+
+    boolean hasFewPages() {
+        return splitNodes.cardinality() < HEAD_NODE_LIMIT - 1;
     }
 
     boolean hasDirectory() {

@@ -9,9 +9,9 @@ import java.util.List;
  *
  * @param pageBytes the limit of the fields in a head or a page
  * @param chunkBytes the size of the rows of a long value
- * @param createsDirectories whether a hash without a {@link PageDirectory} may get one
+ * @param usesLevel6 whether a hash may get a {@link PageDirectory} and {@link ValueRows}
  */
-public record LayoutLimits(int pageBytes, int chunkBytes, boolean createsDirectories) {
+public record LayoutLimits(int pageBytes, int chunkBytes, boolean usesLevel6) {
     public static final LayoutLimits DEFAULT = new LayoutLimits(16 << 10, 128 << 10);
 
     static final int MAX_HEAD_FIELDS = 64;
@@ -44,6 +44,11 @@ public record LayoutLimits(int pageBytes, int chunkBytes, boolean createsDirecto
     /** Returns the mean size of a page's fields from which it gets a {@link PageSummary}. */
     int getMinSummarizedFieldBytes() {
         return pageBytes / MAX_PAGE_FIELDS;
+    }
+
+    /** From this size on, the appends to a page and its folds would store a value about twice. */
+    int getMinValueRowBytes() {
+        return pageBytes / 32 * 3;
     }
 
     int getMaxPageValueBytes() {

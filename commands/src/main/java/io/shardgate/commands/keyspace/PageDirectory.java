@@ -72,7 +72,8 @@ final class PageDirectory {
         List<Field> presentFields = new ArrayList<>(fields);
         presentFields.removeIf(field -> field.kind() == Field.Kind.DELETION);
         PageSize size = new PageSize(FieldRows.computeBodyBytes(presentFields), presentFields.size());
-        replaceSummary(node, shouldSummarize(size) ? PageSummary.summarizeFields(presentFields) : null);
+        boolean isUseful = shouldSummarize(size) || (hasRows && presentFields.stream().anyMatch(ValueRows::hasValueRow));
+        replaceSummary(node, isUseful ? PageSummary.summarizeFields(presentFields) : null);
     }
 
     /** Records that {@code node} is split, unless the hash may have no use for a directory. */
@@ -108,8 +109,7 @@ final class PageDirectory {
     void freeRows(long nodeLimit) {
         long rowCount = hasRows ? Math.ceilDiv(nodeLimit, 1L << ROW_NODE_BITS) : 0;
         if (rowCount > MAX_DELETED_ROWS) {
-            rows.changeDerivedRows(
-                    new RowChange(RowChange.Kind.DISCARD_RANGE, keyPrefix, RowTables.createPrefixEnd(keyPrefix)));
+            rows.discardDerivedRows(keyPrefix);
             return;
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -118,7 +118,7 @@ final class PageDirectory {
     }
 
     private boolean isEnabled() {
-        return hasRows || limits.createsDirectories();
+        return hasRows || limits.usesLevel6();
     }
 
     /** Returns whether the row has changed. */

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * entry for each field of the page. Immutable.
  *
  * <p>The keys are the names if those fit into a small share of the page's size, as numbered names do. Such a summary tells whether a field
- * exists, and has the values of counters. Otherwise the keys are 16 bits of each name's hash, which only prove that a field is absent.
+ * exists, and has the values of counters. Otherwise the keys are 16 bits of each name's hash, which only prove that a field is absent,
+ * and only counters keep their names.
  */
 final class PageSummary {
     private static final byte NAMES_FORM = 0;
@@ -26,7 +26,7 @@ final class PageSummary {
     static final PageSummary SPLIT_NODE = new PageSummary(new byte[] {SPLIT_FORM});
 
     /** A new summary takes at most this part of its page's size, which bounds what it adds to the tables and the cache. */
-    private static final int PAGE_BYTES_PER_SUMMARY_BYTE = 24;
+    private static final int PAGE_BYTES_PER_SUMMARY_BYTE = 12;
 
     /** It may take this much for each field instead, which is little more than fingerprints would take. */
     private static final int MIN_BYTES_PER_FIELD = 5;
@@ -37,6 +37,8 @@ final class PageSummary {
     /** The descriptor of a field without its value is this plus the class of its size. There are four classes for each power of two. */
     private static final int FIRST_SIZE_DESCRIPTOR = 32;
 
+    private static final int VALUE_ROW_DESCRIPTOR = FIRST_SIZE_DESCRIPTOR - 1;
+    private static final int FINGERPRINT_BYTES = 2;
     private static final int SIZE_FRACTION_BITS = 2;
     private static final int REFERENCE_FLAG = 0x80;
 
@@ -49,14 +51,14 @@ final class PageSummary {
     /** Returns the most exact summary of a page's {@code fields} that is small enough, or else their fingerprints. */
     static PageSummary summarizeFields(List<Field> fields) {
         int maxBytes = computeMaxBytes(new PageSize(FieldRows.computeBodyBytes(fields), fields.size()));
-        byte[] encoded = encodeFields(NAMES_FORM, fields, PageSummary::createNameEntry);
-        if (encoded.length > maxBytes && fields.stream().anyMatch(PageSummary::isCounter)) {
-            encoded = encodeFields(NAMES_FORM, fields, field -> createSizeEntry(field.name(), field));
+        PageSummary summary = encodeFields(NAMES_FORM, fields, true);
+        if (summary.bytes.length > maxBytes && fields.stream().anyMatch(PageSummary::isCounter)) {
+            summary = encodeFields(NAMES_FORM, fields, false);
         }
-        if (encoded.length > maxBytes) {
-            encoded = encodeFields(FINGERPRINTS_FORM, fields, PageSummary::createFingerprintEntry);
+        if (summary.bytes.length > maxBytes) {
+            summary = encodeFields(FINGERPRINTS_FORM, fields, true);
         }
-        return new PageSummary(encoded);
+        return summary.bytes.length > maxBytes ? encodeFields(FINGERPRINTS_FORM, fields, false) : summary;
     }
 
     byte[] getBytes() {
@@ -79,15 +81,17 @@ final class PageSummary {
     @Nullable
     Field findField(byte[] name, boolean needsValue, EditedFields.Base page) {
         SortedEntries entries = openEntries();
-        if (!entries.seekKey(createKey(name))) {
-            return null;
+        if (!mayHaveName(bytes[0], name) || !entries.seekKey(name)) {
+            return hasNames() || !openEntries().seekKey(computeFingerprint(name))
+                    ? null
+                    : page.getRecord().findField(name);
         }
         int descriptor = entries.getDescriptor();
-        boolean isKnown =
-                hasNames() && (needsValue ? descriptor <= SortedEntries.MAX_VALUE_BYTES : descriptor < REFERENCE_FLAG);
-        return isKnown
-                ? Field.createValue(name, entries.copyValue())
-                : page.getRecord().findField(name);
+        if (descriptor == VALUE_ROW_DESCRIPTOR) {
+            return ValueRows.createReference(name);
+        }
+        boolean isKnown = needsValue ? descriptor <= SortedEntries.MAX_VALUE_BYTES : descriptor < REFERENCE_FLAG;
+        return isKnown ? Field.createValue(name, entries.copyValue()) : page.getRecord().findField(name);
     }
 
     /**
@@ -97,14 +101,15 @@ final class PageSummary {
      * @param field null if the field is deleted
      */
     PageSummary replaceField(byte[] name, boolean hasExisted, @Nullable Field field) {
-        byte[] key = createKey(name);
-        SortedEntries entries = openEntries();
-        if (!entries.seekKey(key) && hasExisted) {
-            throw new IllegalStateException("summary=" + HexFormat.of().formatHex(bytes) + " lacks the existing name="
-                    + HexFormat.of().formatHex(name));
+        Entry entry = field == null ? null : createEntry(bytes[0], field, true);
+        if (!hasExisted) {
+            return entry == null ? this : replaceEntry(entry.key(), false, entry);
         }
-        Entry entry = field == null ? null : hasNames() ? createNameEntry(field) : createSizeEntry(key, field);
-        return new PageSummary(entries.replaceEntry(key, hasExisted, entry));
+        boolean isNamed = hasNames() || (mayHaveName(bytes[0], name) && openEntries().seekKey(name));
+        byte[] key = isNamed ? name : computeFingerprint(name);
+        return entry == null || Arrays.equals(entry.key(), key)
+                ? replaceEntry(key, true, entry)
+                : replaceEntry(key, true, null).replaceEntry(entry.key(), false, entry);
     }
 
     /** Returns the page's field count, and its bytes rounded down by up to a fifth. */
@@ -113,8 +118,8 @@ final class PageSummary {
         int fieldCount = 0;
         for (SortedEntries entries = openEntries(); entries.moveToNext(); fieldCount++) {
             int descriptor = entries.getDescriptor() & ~REFERENCE_FLAG;
-            bodyBytes += descriptor <= SortedEntries.MAX_VALUE_BYTES
-                    ? Field.MIN_ENCODED_BYTES + entries.getKeyBytes() + descriptor
+            bodyBytes += descriptor < FIRST_SIZE_DESCRIPTOR
+                    ? Field.MIN_ENCODED_BYTES + entries.getKeyBytes() + entries.getValueBytes()
                     : decodeSize(descriptor - FIRST_SIZE_DESCRIPTOR);
         }
         return new PageSize(bodyBytes, fieldCount);
@@ -122,15 +127,25 @@ final class PageSummary {
 
     /** Returns whether changes have made the summary so large that it should be built again from its page of {@code size}. */
     boolean isOversized(PageSize size) {
-        return bytes.length > 2 * computeMaxBytes(size);
+        return bytes.length > computeMaxBytes(size) * 3 / 2;
     }
 
     private SortedEntries openEntries() {
         return new SortedEntries(bytes, 1);
     }
 
-    private byte[] createKey(byte[] name) {
-        return hasNames() ? name : computeFingerprint(name);
+    private PageSummary replaceEntry(byte[] key, boolean hasExisted, @Nullable Entry entry) {
+        SortedEntries entries = openEntries();
+        if (!entries.seekKey(key) && hasExisted) {
+            throw new IllegalStateException("summary=" + HexFormat.of().formatHex(bytes) + " lacks the existing key="
+                    + HexFormat.of().formatHex(key));
+        }
+        return new PageSummary(entries.replaceEntry(key, hasExisted, entry));
+    }
+
+    /** Among fingerprints, only a longer key is a name. */
+    private static boolean mayHaveName(byte form, byte[] name) {
+        return form == NAMES_FORM || name.length > FINGERPRINT_BYTES;
     }
 
     private static int computeMaxBytes(PageSize size) {
@@ -138,26 +153,24 @@ final class PageSummary {
                 + Math.max(size.bodyBytes() / PAGE_BYTES_PER_SUMMARY_BYTE, size.fieldCount() * MIN_BYTES_PER_FIELD);
     }
 
-    private static byte[] encodeFields(byte form, List<Field> fields, Function<Field, Entry> entryFactory) {
+    private static PageSummary encodeFields(byte form, List<Field> fields, boolean keepsCounters) {
         List<Entry> entries = new ArrayList<>(fields.size());
-        fields.forEach(field -> entries.add(entryFactory.apply(field)));
+        fields.forEach(field -> entries.add(createEntry(form, field, keepsCounters)));
         entries.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-        return SortedEntries.encodeEntries(form, entries);
+        return new PageSummary(SortedEntries.encodeEntries(form, entries));
     }
 
-    private static Entry createNameEntry(Field field) {
-        return isCounter(field)
-                ? new Entry(field.name(), field.value().length, field.value())
-                : createSizeEntry(field.name(), field);
-    }
-
-    private static Entry createFingerprintEntry(Field field) {
-        return createSizeEntry(computeFingerprint(field.name()), field);
-    }
-
-    private static Entry createSizeEntry(byte[] key, Field field) {
+    private static Entry createEntry(byte form, Field field, boolean keepsCounters) {
+        if (keepsCounters && isCounter(field) && mayHaveName(form, field.name())) {
+            return new Entry(field.name(), field.value().length, field.value());
+        }
         int flags = field.kind() == Field.Kind.REFERENCE ? REFERENCE_FLAG : 0;
-        return new Entry(key, flags | (FIRST_SIZE_DESCRIPTOR + encodeSize(field.getEncodedBytes())), KeyHead.NO_BYTES);
+        return new Entry(
+                form == NAMES_FORM ? field.name() : computeFingerprint(field.name()),
+                ValueRows.hasValueRow(field)
+                        ? VALUE_ROW_DESCRIPTOR
+                        : flags | (FIRST_SIZE_DESCRIPTOR + encodeSize(field.getEncodedBytes())),
+                KeyHead.NO_BYTES);
     }
 
     /** The fields of a page have the same high bits of this hash, so the low ones are used. */

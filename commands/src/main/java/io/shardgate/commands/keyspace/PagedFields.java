@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a hash that has outgrown its head: its {@link HashPages}, its long values, and whatever is still in the {@link
+ * The fields of a hash that has outgrown its head: its {@link HashPages}, its {@link ValueRows}, its long values, and whatever is still in the {@link
  * FormerLayout}.
  *
  * <p>The head's payload is the field count, the object ID, a byte of flags, and the bits of
@@ -32,6 +32,10 @@ final class PagedFields {
     // Each says that the hash has ever had such rows.
     private static final int LONG_VALUES_FLAG = 1;
     private static final int DIRECTORY_FLAG = 2;
+    private static final int VALUE_ROWS_FLAG = 4;
+
+    /** Further values of one write go into pages, where those of a bulk load compress better and are read faster. */
+    private static final int MAX_NEW_VALUE_ROWS = 4;
 
     private record PositionedField(long position, Field field) {}
 
@@ -42,6 +46,8 @@ final class PagedFields {
     private long fieldCount;
     private boolean hasLongValues;
     private boolean hasDirectory;
+    private boolean hasValueRows;
+    private int newValueRowCount;
     private boolean hasFormerRows;
     /** Whether the stored head is that of these pages, so that a fragment can be appended to it. */
     private boolean isHeadStored;
@@ -66,16 +72,17 @@ final class PagedFields {
             objectId = ObjectId.readId(payload);
             int flags = payload.get();
             hasLongValues = (flags & LONG_VALUES_FLAG) != 0;
+            hasValueRows = (flags & VALUE_ROWS_FLAG) != 0;
             hasDirectory = (flags & DIRECTORY_FLAG) != 0;
         }
         splitNodes = BitSet.valueOf(payload);
     }
 
-    /** Returns the common prefix of the keys of the pages that the stored {@code head} names. */
-    static byte[] createPagePrefix(KeyHead head, int tagPrefix) {
+    /** Returns the object that the stored {@code head} names. */
+    static ObjectId readObjectId(KeyHead head) {
         ByteBuffer payload = ByteBuffer.wrap(head.payload());
         long _ = RowNumbers.readNumber(payload);
-        return ObjectId.readId(payload).createKeyPrefix(RowTables.PAGES, tagPrefix);
+        return ObjectId.readId(payload);
     }
 
     long getFieldCount() {
@@ -134,7 +141,7 @@ final class PagedFields {
         ByteBuffer payload = ByteBuffer.allocate(3 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
         RowNumbers.writeNumber(payload, fieldCount);
         requireNonNull(objectId).writeId(payload);
-        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0)))
+        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0) | (hasValueRows ? VALUE_ROWS_FLAG : 0)))
                 .put(splitBits);
         byte[] header =
                 keyspace.encodeHeader(entry, Encoding.PAGED_HASH, hasFormerRows, RowNumbers.copyWrittenBytes(payload));
@@ -148,7 +155,9 @@ final class PagedFields {
         if (objectId != null) {
             openPages().freeRows();
         }
-        if (hasLongValues) {
+        if (hasValueRows && !hasLongValues) {
+            rows.discardDerivedRows(createKeyPrefix(RowTables.CHUNKS));
+        } else if (hasLongValues) {
             rows.discardPrefix(createKeyPrefix(RowTables.CHUNKS));
             getListedReferences()
                     .listUnchangedFields()
@@ -165,6 +174,9 @@ final class PagedFields {
         if (objectId != null) {
             getPages().prefetchPages(true);
         }
+        if (hasValueRows && getPages().hasFewPages()) {
+            rows.prefetchRows(openValueRows().keyPrefix(), true);
+        }
     }
 
     void prefetchForWrites(boolean mayLoadAllPages) {
@@ -173,9 +185,14 @@ final class PagedFields {
         }
     }
 
-    /** Returns whether the bodies of the pages are the whole hash, as {@code HGETALL} replies it. */
-    boolean hasOnlyPlainPages() {
-        return !hasLongValues && !hasFormerRows;
+    /** Returns whether the pages name every field. */
+    boolean hasOnlyPages() {
+        return !hasFormerRows;
+    }
+
+    /** Returns whether the body of {@code page} is its part of the reply of {@code HGETALL}. */
+    boolean isPlainPage(FieldRecord page) {
+        return !(hasLongValues || hasValueRows) || !page.hasReferences();
     }
 
     void visitPages(Consumer<FieldRecord> visitor) {
@@ -215,12 +232,39 @@ final class PagedFields {
     /** Returns whether the page had the field. */
     private boolean replaceInPage(byte[] name, byte @Nullable [] value) {
         EditedFields page = getPages().openPage(name);
-        Field previous = page.replaceField(name, value == null ? null : saveLongValue(Field.createValue(name, value)));
-        if (previous != null && previous.kind() == Field.Kind.REFERENCE) {
+        boolean usesValueRow = value != null && shouldUseValueRow(name, value);
+        Field previous = page.replaceField(
+                name,
+                value == null ? null : usesValueRow ? saveValueRow(name, value) : saveLongValue(Field.createValue(name, value)));
+        if (previous != null && ValueRows.hasValueRow(previous)) {
+            if (!usesValueRow) {
+                rows.deleteReplacedRow(openValueRows().createKey(name));
+            }
+        } else if (previous != null && previous.kind() == Field.Kind.REFERENCE) {
             LongValue.decodeReference(previous.value()).freeChunks(rows);
             getListedReferences().replaceField(previous.value(), null);
         }
         return previous != null;
+    }
+
+    private boolean shouldUseValueRow(byte[] name, byte[] value) {
+        LayoutLimits limits = keyspace.getLimits();
+        return limits.usesLevel6()
+                && value.length >= limits.getMinValueRowBytes()
+                && value.length <= limits.getMaxPageValueBytes()
+                && name.length <= ValueRows.MAX_NAME_BYTES
+                && newValueRowCount < MAX_NEW_VALUE_ROWS;
+    }
+
+    private Field saveValueRow(byte[] name, byte[] value) {
+        hasValueRows = true;
+        newValueRowCount++;
+        rows.putValueRow(openValueRows().createKey(name), value);
+        return ValueRows.createReference(name);
+    }
+
+    private ValueRows openValueRows() {
+        return ValueRows.openRows(requireNonNull(objectId), entry.getTagPrefix());
     }
 
     private List<Field> saveLongValues(List<Field> fields) {
@@ -247,7 +291,11 @@ final class PagedFields {
         return new Field(field.name(), Field.Kind.REFERENCE, reference.encodeReference());
     }
 
-    private byte[] loadValue(Field field) {
+    byte[] loadValue(Field field) {
+        if (ValueRows.hasValueRow(field)) {
+            byte[] key = openValueRows().createKey(field.name());
+            return StoredString.joinChunks(List.of(Keyspace.loadRequiredRecord(rows, key)));
+        }
         return field.kind() == Field.Kind.REFERENCE
                 ? StoredString.joinChunks(
                         LongValue.decodeReference(field.value()).loadChunks(rows))

@@ -135,6 +135,12 @@ public final class RowBuffer implements RecordReader {
         addChange(new RowChange(Kind.DELETE, key, description), description.length, true);
     }
 
+    /** Puts one of the {@link ValueRows}. The budget counts only the value, as it does in a page. */
+    void putValueRow(byte[] key, byte[] value) {
+        RowChange change = new RowChange(Kind.PUT, key, value);
+        addChange(change, value.length - getRowOverheadBytes(change), true);
+    }
+
     /** Deletes the former row of a field without charging the budget, which counts the field's new value. */
     public void deleteReplacedRow(byte[] key) {
         addChange(RowChange.createChange(key, null), -((long) Limits.ROW_OVERHEAD_BYTES + key.length), true);
@@ -156,11 +162,13 @@ public final class RowBuffer implements RecordReader {
 
     /** Adds a change of a {@link PageDirectory}. The budget does not count it, so that the limits of a write do not depend on the layout. */
     void changeDerivedRows(RowChange change) {
-        if (change.kind() == Kind.DISCARD_RANGE) {
-            entries.add(new Entry(change, null, -getRowOverheadBytes(change), false));
-        } else {
-            addChange(change, findLastEntry(change.key()) == null ? -getRowOverheadBytes(change) : 0, false);
-        }
+        addChange(change, findLastEntry(change.key()) == null ? -getRowOverheadBytes(change) : 0, false);
+    }
+
+    /** Like {@link #discardPrefix}, but not counted either. */
+    void discardDerivedRows(byte[] prefix) {
+        RowChange change = new RowChange(Kind.DISCARD_RANGE, prefix, RowTables.createPrefixEnd(prefix));
+        entries.add(new Entry(change, null, -getRowOverheadBytes(change), false));
     }
 
     /** Replaces the header of a stored head, and keeps its fields. */

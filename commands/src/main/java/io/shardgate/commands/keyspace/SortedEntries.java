@@ -147,7 +147,7 @@ final class SortedEntries {
         return RowNumbers.copyWrittenBytes(output);
     }
 
-    private int getValueBytes() {
+    int getValueBytes() {
         return descriptor <= MAX_VALUE_BYTES ? descriptor : 0;
     }
 

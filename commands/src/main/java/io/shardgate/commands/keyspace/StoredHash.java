@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
@@ -141,12 +142,16 @@ public final class StoredHash {
         }
     }
 
-    /** Returns records whose bodies together are the pairs of {@code HGETALL}, or null if the hash has other rows too. */
-    public @Nullable List<FieldRecord> listPlainRecords() {
+    /**
+     * Visits all fields in order: runs of them as records whose bodies are their pairs of {@code HGETALL}, and the others singly.
+     */
+    public void visitPairs(Consumer<List<FieldRecord>> recordsVisitor, BiConsumer<byte[], Supplier<byte[]>> fieldVisitor) {
         if (pagedFields == null) {
-            return List.of(entry.headRecord());
-        } else if (!pagedFields.hasOnlyPlainPages()) {
-            return null;
+            recordsVisitor.accept(List.of(entry.headRecord()));
+            return;
+        } else if (!pagedFields.hasOnlyPages()) {
+            visitFields(fieldVisitor);
+            return;
         }
         checkListable();
         List<FieldRecord> pages = new ArrayList<>();
@@ -154,9 +159,15 @@ public final class StoredHash {
         pagedFields.visitPages(page -> {
             replyBytes[0] += page.getBodyBytes();
             budget.checkReplySize(replyBytes[0]);
-            pages.add(page);
+            if (pagedFields.isPlainPage(page)) {
+                pages.add(page);
+                return;
+            }
+            recordsVisitor.accept(List.copyOf(pages));
+            pages.clear();
+            page.listFields().forEach(field -> fieldVisitor.accept(field.name(), () -> pagedFields.loadValue(field)));
         });
-        return pages;
+        recordsVisitor.accept(pages);
     }
 
     /** Visits each name with its value, which is read only on demand. */

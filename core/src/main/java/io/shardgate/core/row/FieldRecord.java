@@ -73,6 +73,15 @@ public record FieldRecord(ByteBuffer bytes) {
         return entry == NOT_FOUND ? null : Field.decodeEntry(bytes, (int) entry);
     }
 
+    public boolean hasReferences() {
+        for (int index = 0, offset = getBodyStart(); index < getFieldCount(); offset += getEntryBytes(index++)) {
+            if (bytes.get(offset + Field.getStringBytes(Field.decodeLength(bytes, offset))) == Field.Kind.REFERENCE.code) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public List<Field> listFields() {
         return Field.decodeEntries(bytes, getBodyStart(), getBodyEnd());
     }

@@ -118,7 +118,7 @@ public final class CachePolicy {
         }
     }
 
-    /** Returns whether to cache a page that a write puts. Those of a bulk load would be the next rows to leave a full cache. */
+    /** Returns whether to cache a page or chunk that a write puts. Those of a bulk load would be the next rows to leave a full cache. */
     public boolean shouldCacheWrittenPage(int replicaId, int tagPrefix) {
         int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
         return ring.getUsedBytes() < FULL_SHARE * ring.getMaxUsedBytes()

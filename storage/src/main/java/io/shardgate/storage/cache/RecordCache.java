@@ -254,14 +254,20 @@ public final class RecordCache {
             boolean isCompressed,
             int minSpareBytes) {
         long useCounter = 0;
+        int entryBytes = computeEntryBytes(key, value, minSpareBytes);
         long formerAddress = findAddress(replicaId, key, keyHash);
         if (formerAddress == RecordIndex.NO_ADDRESS) {
             policy.recordAddition(replicaId, key);
         } else {
-            useCounter = segments.getEntry(formerAddress).getUseCounter();
-            freeEntry(segments.getEntry(formerAddress));
+            CacheEntry former = segments.getEntry(formerAddress);
+            if (entryBytes <= former.getEntryBytes() && entryBytes >= former.getEntryBytes() / 4 * 3) {
+                // A value of about the same size leaves no hole, which the ring would fill by moving other entries.
+                former.writeContent(replicaId, key, former.getHash(), value, isCompressed);
+                return;
+            }
+            useCounter = former.getUseCounter();
+            freeEntry(former);
         }
-        int entryBytes = computeEntryBytes(key, value, minSpareBytes);
         if (entryBytes > segments.getSegmentBytes()) {
             policy.recordRemoval(replicaId, key, false);
             return;

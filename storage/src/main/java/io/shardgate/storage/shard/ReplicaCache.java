@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.storage.cache.PreloadScope;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -225,7 +226,7 @@ final class ReplicaCache {
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
             cache.removeRecord(replicaId, key, next.keyHash);
-        } else if (key[0] == RowTables.PAGES
+        } else if (PreloadScope.classifyRow(key) == PreloadScope.PAGES
                 && !cache.getPolicy().shouldCacheWrittenPage(replicaId, RowTables.getTagPrefix(key))) {
             cache.removeRecord(replicaId, key, next.keyHash);
         } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES && key[0] != RowTables.RECEIPTS) {
