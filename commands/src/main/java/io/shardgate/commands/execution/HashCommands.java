@@ -81,9 +81,9 @@ final class HashCommands {
     }
 
     private static void writePairs(StoredHash hash, Reply reply) {
-        hash.visitPairs(reply::writeBodies, (name, value) -> {
+        hash.visitPairs(reply::writeBody, (name, value) -> {
             reply.writeValue(name);
-            reply.writeValue(value.get());
+            reply.writeRecord(value);
         });
     }
 

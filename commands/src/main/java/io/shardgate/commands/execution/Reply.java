@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** The reply of one command, which stops growing at the limit of its budget. */
 final class Reply {
     /** Below this size, growing and trimming the writer's array costs less than deferring the copy. */
-    private static final int MIN_DEFERRED_BYTES = 4 << 10;
+    private static final int MIN_DEFERRED_BYTES = 1536;
 
-    /** Records whose bodies belong at {@code writerOffset} of the writer's bytes. */
-    private record DeferredBodies(int writerOffset, List<FieldRecord> records, int byteCount) {}
+    /** Part of a record, which belongs at {@code writerOffset} of the writer's bytes. */
+    private record DeferredRange(int writerOffset, ByteBuffer record, int startOffset, int byteCount) {}
 
     private final RespWriter writer = new RespWriter();
     private final CommandBudget budget;
-    private final List<DeferredBodies> deferredBodies = new ArrayList<>();
+    private final List<DeferredRange> deferredRanges = new ArrayList<>();
     private final List<Integer> sequenceOffsets = new ArrayList<>();
     private int deferredBytes;
 
@@ -56,23 +56,19 @@ final class Reply {
         writer.writeLineEnd();
     }
 
-    /**
-     * Appends the fields of {@code records}, which are RESP already. A read copies large ones only once, in {@link #takeBytes}. A
-     * write copies them now, because its later steps change records in place.
-     */
-    void writeBodies(List<FieldRecord> records) {
-        int length = 0;
-        for (int i = 0; i < records.size(); i++) {
-            length += records.get(i).getBodyBytes();
-        }
-        checkSize(length);
-        if (length >= MIN_DEFERRED_BYTES && !budget.isWrite()) {
-            deferredBodies.add(new DeferredBodies(writer.getSize(), records, length));
-            deferredBytes += length;
-            return;
-        }
-        writer.ensureCapacity(length);
-        copyBodies(records, writer);
+    /** Writes all of {@code record} as one bulk string. */
+    void writeRecord(ByteBuffer record) {
+        checkSize(record.limit());
+        writer.writeBulkHeader(record.limit());
+        writeRange(record, 0, record.limit());
+        writer.ensureCapacity(2);
+        writer.writeLineEnd();
+    }
+
+    /** Appends the fields of {@code record}, which are RESP already. */
+    void writeBody(FieldRecord record) {
+        checkSize(record.getBodyBytes());
+        writeRange(record.bytes(), record.getBodyStart(), record.getBodyBytes());
     }
 
     void writeInteger(long value) {
@@ -102,8 +98,8 @@ final class Reply {
         while (!sequenceOffsets.isEmpty() && sequenceOffsets.getLast() >= newSize) {
             sequenceOffsets.removeLast();
         }
-        while (!deferredBodies.isEmpty() && deferredBodies.getLast().writerOffset() + deferredBytes > newSize) {
-            deferredBytes -= deferredBodies.removeLast().byteCount();
+        while (!deferredRanges.isEmpty() && deferredRanges.getLast().writerOffset() + deferredBytes > newSize) {
+            deferredBytes -= deferredRanges.removeLast().byteCount();
         }
         writer.truncateOutput(newSize - deferredBytes);
     }
@@ -111,24 +107,27 @@ final class Reply {
     /** Returns the complete reply. No other call may follow. */
     byte[] takeBytes() {
         byte[] writtenBytes = writer.takeBytes();
-        if (deferredBodies.isEmpty()) {
+        if (deferredRanges.isEmpty()) {
             return writtenBytes;
         }
         RespWriter output = new RespWriter(writtenBytes.length + deferredBytes);
         int offset = 0;
-        for (DeferredBodies bodies : deferredBodies) {
-            output.writeEncoded(writtenBytes, offset, bodies.writerOffset() - offset);
-            copyBodies(bodies.records(), output);
-            offset = bodies.writerOffset();
+        for (DeferredRange range : deferredRanges) {
+            output.writeEncoded(writtenBytes, offset, range.writerOffset() - offset);
+            output.writeEncoded(range.record(), range.startOffset(), range.byteCount());
+            offset = range.writerOffset();
         }
         return output.writeEncoded(writtenBytes, offset, writtenBytes.length - offset)
                 .takeBytes();
     }
 
-    private static void copyBodies(List<FieldRecord> records, RespWriter output) {
-        for (int i = 0; i < records.size(); i++) {
-            FieldRecord record = records.get(i);
-            output.writeEncoded(record.bytes(), record.getBodyStart(), record.getBodyBytes());
+    /** A read copies a large range only once, in {@link #takeBytes}. A write copies it now, because its later steps change records in place. */
+    private void writeRange(ByteBuffer record, int startOffset, int byteCount) {
+        if (byteCount >= MIN_DEFERRED_BYTES && !budget.isWrite()) {
+            deferredRanges.add(new DeferredRange(writer.getSize(), record, startOffset, byteCount));
+            deferredBytes += byteCount;
+        } else {
+            writer.writeEncoded(record, startOffset, byteCount);
         }
     }
 }

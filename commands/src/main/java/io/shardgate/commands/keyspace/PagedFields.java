@@ -185,17 +185,22 @@ final class PagedFields {
         }
     }
 
-    /** Returns whether the pages name every field. */
-    boolean hasOnlyPages() {
-        return !hasFormerRows;
+    /** Implements {@link StoredHash#visitPairs}. */
+    void visitPairs(Consumer<FieldRecord> recordVisitor, BiConsumer<byte[], ByteBuffer> fieldVisitor) {
+        if (hasFormerRows) {
+            visitFields((name, value) -> fieldVisitor.accept(name, ByteBuffer.wrap(value.get())));
+            return;
+        }
+        visitPages(page -> {
+            if ((hasLongValues || hasValueRows) && page.hasReferences()) {
+                page.listFields().forEach(field -> fieldVisitor.accept(field.name(), loadValueRecord(field)));
+            } else {
+                recordVisitor.accept(page);
+            }
+        });
     }
 
-    /** Returns whether the body of {@code page} is its part of the reply of {@code HGETALL}. */
-    boolean isPlainPage(FieldRecord page) {
-        return !(hasLongValues || hasValueRows) || !page.hasReferences();
-    }
-
-    void visitPages(Consumer<FieldRecord> visitor) {
+    private void visitPages(Consumer<FieldRecord> visitor) {
         prefetchPages();
         for (long position = 0; objectId != null && position < END_POSITION; ) {
             long node = getPages().findLeaf((int) position);
@@ -291,10 +296,15 @@ final class PagedFields {
         return new Field(field.name(), Field.Kind.REFERENCE, reference.encodeReference());
     }
 
-    byte[] loadValue(Field field) {
+    private ByteBuffer loadValueRecord(Field field) {
+        return ValueRows.hasValueRow(field)
+                ? Keyspace.loadRequiredRecord(rows, openValueRows().createKey(field.name()))
+                : ByteBuffer.wrap(loadValue(field));
+    }
+
+    private byte[] loadValue(Field field) {
         if (ValueRows.hasValueRow(field)) {
-            byte[] key = openValueRows().createKey(field.name());
-            return StoredString.joinChunks(List.of(Keyspace.loadRequiredRecord(rows, key)));
+            return StoredString.joinChunks(List.of(loadValueRecord(field)));
         }
         return field.kind() == Field.Kind.REFERENCE
                 ? StoredString.joinChunks(

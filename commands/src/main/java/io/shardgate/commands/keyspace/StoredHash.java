@@ -9,7 +9,7 @@ import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.Limits;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -142,32 +142,14 @@ public final class StoredHash {
         }
     }
 
-    /**
-     * Visits all fields in order: runs of them as records whose bodies are their pairs of {@code HGETALL}, and the others singly.
-     */
-    public void visitPairs(Consumer<List<FieldRecord>> recordsVisitor, BiConsumer<byte[], Supplier<byte[]>> fieldVisitor) {
+    /** Visits all fields in order: as records whose bodies are their pairs of {@code HGETALL}, or else singly. */
+    public void visitPairs(Consumer<FieldRecord> recordVisitor, BiConsumer<byte[], ByteBuffer> fieldVisitor) {
         if (pagedFields == null) {
-            recordsVisitor.accept(List.of(entry.headRecord()));
-            return;
-        } else if (!pagedFields.hasOnlyPages()) {
-            visitFields(fieldVisitor);
-            return;
+            recordVisitor.accept(entry.headRecord());
+        } else {
+            checkListable();
+            pagedFields.visitPairs(recordVisitor, fieldVisitor);
         }
-        checkListable();
-        List<FieldRecord> pages = new ArrayList<>();
-        long[] replyBytes = {0};
-        pagedFields.visitPages(page -> {
-            replyBytes[0] += page.getBodyBytes();
-            budget.checkReplySize(replyBytes[0]);
-            if (pagedFields.isPlainPage(page)) {
-                pages.add(page);
-                return;
-            }
-            recordsVisitor.accept(List.copyOf(pages));
-            pages.clear();
-            page.listFields().forEach(field -> fieldVisitor.accept(field.name(), () -> pagedFields.loadValue(field)));
-        });
-        recordsVisitor.accept(pages);
     }
 
     /** Visits each name with its value, which is read only on demand. */

@@ -119,9 +119,7 @@ public record FieldRecord(ByteBuffer bytes) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
             if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
-                bytes.putInt(
-                        DELTA_BYTES_OFFSET,
-                        bytes.getInt(DELTA_BYTES_OFFSET) + FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
+                addDeltaBytes(FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
             }
             int headerBytes = fragment.headerEnd() - fragment.headerStart();
             replaceBytes(HEADER_OFFSET, getBodyStart() - HEADER_OFFSET, fragments, fragment.headerStart(), headerBytes);
@@ -154,6 +152,10 @@ public record FieldRecord(ByteBuffer bytes) {
                 addEntries(source, addedOffset, offset);
                 addedOffset = offset + entryBytes;
             }
+            if (entry != NOT_FOUND && source[valueOffset] != Field.Kind.SPLICE.code) {
+                // A small entry that replaces a large one leaves more garbage than its own size.
+                addDeltaBytes(Math.max(0, getEntryBytes(index) - entryBytes));
+            }
             if (entry != NOT_FOUND && isDeletion) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, 0);
                 removeDirectoryEntry(index);
@@ -169,6 +171,10 @@ public record FieldRecord(ByteBuffer bytes) {
             offset += entryBytes;
         }
         addEntries(source, addedOffset, endOffset);
+    }
+
+    private void addDeltaBytes(int byteCount) {
+        bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + byteCount);
     }
 
     /** Changes the value at {@code valueOffset} by the {@link Field.Kind#SPLICE} in {@code source}, and returns its encoded size. */
