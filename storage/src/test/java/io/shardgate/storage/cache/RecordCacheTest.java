@@ -10,6 +10,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.runtime.CacheBudget;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +157,7 @@ class RecordCacheTest {
     private static RecordCache createCache(long capacityBytes) {
         return new RecordCache(
                 capacityBytes,
+                new CacheBudget(1),
                 RowCodec.IDENTITY,
                 ByteBuffer::allocateDirect,
                 (allocation, callback) -> callback.accept(allocation.get()),
