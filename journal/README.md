@@ -140,6 +140,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Data larger than memory](cold-data.md)
 - [The CPU time of real players](cold-player-cpu.md)
 - [What a cache miss costs](cache-misses.md)
+- [A write to a large hash that reads no page](page-directory.md)
 - [Active players that do not fit in the record cache](cache-thrashing.md)
 - [Admission control](overload.md)
 - [Lag spike and overload](lag-spike.md)
