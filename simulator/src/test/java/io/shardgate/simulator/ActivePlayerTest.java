@@ -299,10 +299,13 @@ class ActivePlayerTest {
         }
     }
 
-    /** Replaces the cached rows of all players by those of hash tags that are used more. */
+    /** Replaces the cached rows of all players by those of hash tags that are used more, and then deletes those. */
     private void evictAllRows() {
         for (int index = 0; index < 1_500; index++) {
             sendWrite("SET filler" + index / 3 + " " + "x".repeat(3_000));
+        }
+        for (int index = 0; index < 500; index++) {
+            sendWrite("DEL filler" + index);
         }
         scenario.runForMillis(1_000);
     }

@@ -94,6 +94,7 @@ final class LimitCommands {
                         () -> "SCAN 0 COUNT 100 MATCH {t}" + BACKTRACKING_PATTERN),
                 createRead("GET", REPLY_ERROR, STEP_COUNT, () -> "GET {t}m"),
                 createRead("HGET", REPLY_ERROR, STEP_COUNT, () -> "HGET {t}small f"),
+                createRead("HEXISTS", "1 :1", STEP_COUNT, () -> "HEXISTS {t}long f"),
                 createRead("HSTRLEN", EXAMINATION_ERROR, STEP_COUNT, () -> "HSTRLEN {t}long f"),
                 new Case(
                         "reads of heads",
