@@ -166,7 +166,9 @@ public final class ChangeDecoder {
             byte[] key = Objects.requireNonNull(changed.valueRows).createKey(field.name());
             return Field.createValue(field.name(), Objects.requireNonNull(chunks.remove(key)));
         }
-        return field.kind() == Field.Kind.REFERENCE ? Field.createValue(field.name(), takeLongValue(field.value())) : field;
+        return field.kind() == Field.Kind.REFERENCE
+                ? Field.createValue(field.name(), takeLongValue(field.value()))
+                : field;
     }
 
     private byte[] takeLongValue(byte[] reference) {

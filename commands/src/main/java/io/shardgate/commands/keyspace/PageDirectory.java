@@ -72,7 +72,8 @@ final class PageDirectory {
         List<Field> presentFields = new ArrayList<>(fields);
         presentFields.removeIf(field -> field.kind() == Field.Kind.DELETION);
         PageSize size = new PageSize(FieldRows.computeBodyBytes(presentFields), presentFields.size());
-        boolean isUseful = shouldSummarize(size) || (hasRows && presentFields.stream().anyMatch(ValueRows::hasValueRow));
+        boolean isUseful =
+                shouldSummarize(size) || (hasRows && presentFields.stream().anyMatch(ValueRows::hasValueRow));
         replaceSummary(node, isUseful ? PageSummary.summarizeFields(presentFields) : null);
     }
 

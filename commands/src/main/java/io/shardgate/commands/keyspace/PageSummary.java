@@ -91,7 +91,9 @@ final class PageSummary {
             return ValueRows.createReference(name);
         }
         boolean isKnown = needsValue ? descriptor <= SortedEntries.MAX_VALUE_BYTES : descriptor < REFERENCE_FLAG;
-        return isKnown ? Field.createValue(name, entries.copyValue()) : page.getRecord().findField(name);
+        return isKnown
+                ? Field.createValue(name, entries.copyValue())
+                : page.getRecord().findField(name);
     }
 
     /**
@@ -105,7 +107,8 @@ final class PageSummary {
         if (!hasExisted) {
             return entry == null ? this : replaceEntry(entry.key(), false, entry);
         }
-        boolean isNamed = hasNames() || (mayHaveName(bytes[0], name) && openEntries().seekKey(name));
+        boolean isNamed =
+                hasNames() || (mayHaveName(bytes[0], name) && openEntries().seekKey(name));
         byte[] key = isNamed ? name : computeFingerprint(name);
         return entry == null || Arrays.equals(entry.key(), key)
                 ? replaceEntry(key, true, entry)

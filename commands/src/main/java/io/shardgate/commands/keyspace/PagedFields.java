@@ -141,7 +141,9 @@ final class PagedFields {
         ByteBuffer payload = ByteBuffer.allocate(3 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
         RowNumbers.writeNumber(payload, fieldCount);
         requireNonNull(objectId).writeId(payload);
-        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0) | (hasValueRows ? VALUE_ROWS_FLAG : 0)))
+        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0)
+                        | (hasDirectory ? DIRECTORY_FLAG : 0)
+                        | (hasValueRows ? VALUE_ROWS_FLAG : 0)))
                 .put(splitBits);
         byte[] header =
                 keyspace.encodeHeader(entry, Encoding.PAGED_HASH, hasFormerRows, RowNumbers.copyWrittenBytes(payload));
@@ -240,7 +242,9 @@ final class PagedFields {
         boolean usesValueRow = value != null && shouldUseValueRow(name, value);
         Field previous = page.replaceField(
                 name,
-                value == null ? null : usesValueRow ? saveValueRow(name, value) : saveLongValue(Field.createValue(name, value)));
+                value == null
+                        ? null
+                        : usesValueRow ? saveValueRow(name, value) : saveLongValue(Field.createValue(name, value)));
         if (previous != null && ValueRows.hasValueRow(previous)) {
             if (!usesValueRow) {
                 rows.deleteReplacedRow(openValueRows().createKey(name));

@@ -1,6 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

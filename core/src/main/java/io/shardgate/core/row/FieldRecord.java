@@ -75,7 +75,8 @@ public record FieldRecord(ByteBuffer bytes) {
 
     public boolean hasReferences() {
         for (int index = 0, offset = getBodyStart(); index < getFieldCount(); offset += getEntryBytes(index++)) {
-            if (bytes.get(offset + Field.getStringBytes(Field.decodeLength(bytes, offset))) == Field.Kind.REFERENCE.code) {
+            if (bytes.get(offset + Field.getStringBytes(Field.decodeLength(bytes, offset)))
+                    == Field.Kind.REFERENCE.code) {
                 return true;
             }
         }

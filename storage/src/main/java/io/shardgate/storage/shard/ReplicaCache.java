@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.PreloadScope;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -11,6 +10,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
+import io.shardgate.storage.cache.PreloadScope;
 import io.shardgate.storage.cache.RecordCache;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
