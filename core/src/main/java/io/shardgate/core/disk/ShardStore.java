@@ -68,6 +68,9 @@ public interface ShardStore {
         return 0;
     }
 
+    /** Postpones the automatic compactions until a call with false, or for a bounded number of flushes. Does not block. */
+    default void setCompactionDeferred(boolean isDeferred) {}
+
     /** Closes the store without a flush. No other call is running or follows. */
     void closeStore();
 }
