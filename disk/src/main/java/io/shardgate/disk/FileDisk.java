@@ -1,5 +1,6 @@
 package io.shardgate.disk;
 
+import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.Disk;
@@ -60,6 +61,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final StoreCatalog stores;
     private final Quarantines quarantines;
     private final CapacityMonitor capacity;
+    private final Map<String, Checkpoints> checkpointsByNodeId;
     private final @Nullable SharedVolume ownVolume;
     private final CloseGuard guard = new CloseGuard("disk");
     private final AtomicLong operationCount = new AtomicLong();
@@ -95,6 +97,8 @@ public final class FileDisk implements Disk, AutoCloseable {
                 settings.transferAddress());
         stores = new StoreCatalog(storeSettings, deleter, volume.engine);
         capacity = volume.capacity;
+        checkpointsByNodeId = volume.checkpointsByNodeId;
+        checkpointsByNodeId.put(settings.nodeId(), stores.getCheckpoints());
     }
 
     /** Locks the data directory, and creates it if it is absent. It reads no content, so it finds no corruption. */
@@ -306,11 +310,20 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond) {
+        return getTransferService().startCopy(checkpoint, bytesPerSecond, null);
+    }
+
+    @Override
+    public CheckpointCopy startLink(CheckpointLocation checkpoint) {
+        return getTransferService().startLink(checkpoint, checkpointsByNodeId.get(checkpoint.nodeId()));
+    }
+
+    private TransferService getTransferService() {
         TransferService service = transferService;
         if (service == null) {
             throw new IllegalStateException("createTransferService must precede startCopy");
         }
-        return service.startCopy(checkpoint, bytesPerSecond, null);
+        return service;
     }
 
     @Override

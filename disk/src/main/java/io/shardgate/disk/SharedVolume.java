@@ -1,5 +1,8 @@
 package io.shardgate.disk;
 
+import io.shardgate.disk.store.Checkpoints;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.disk.store.StoreEngine;
@@ -15,6 +18,7 @@ public final class SharedVolume implements AutoCloseable {
     final SpaceReserve reserve;
     final StoreEngine engine;
     final CapacityMonitor capacity;
+    final Map<String, Checkpoints> checkpointsByNodeId = new ConcurrentHashMap<>();
     private final Path directory;
 
     private SharedVolume(Path directory, long memoryBytes, int memberCount) throws IOException {

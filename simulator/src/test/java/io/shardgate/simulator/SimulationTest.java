@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ class SimulationTest {
         // The further members of a process join no group before the upgrade; SharedProcessTest adds them after it.
         FEATURE_EVENTS.stream()
                 .filter(event -> !event.equals("admin.UpgradeCluster.Done"))
-                .forEach(event -> missingEvents.add(List.of(event, "process.lostSeveralMembers")));
+                .forEach(event -> Stream.of("process.lostSeveralMembers", "disk.linkCompleted").forEach(sharedEvent -> missingEvents.add(List.of(event, sharedEvent))));
         for (long seedCount = 0; seedCount < MAX_SEED && !missingEvents.isEmpty(); ) {
             long firstSeed = seedCount + 1;
             seedCount = Math.max(MIN_SEED_COUNT, seedCount + SEEDS_PER_BATCH);

@@ -153,6 +153,29 @@ class SharedProcessFaultTest {
         }
     }
 
+    @Test
+    void descendantsOfASplitShardMoveByLinkingTheirFiles() throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1, "--members=2")) {
+            writeKeys(cluster);
+            cluster.runCommand("split", "--shard", 0).assertSuccess();
+            cluster.waitUntilHealthy();
+
+            JsonNode moves = cluster.runCommand("move", "--shard", 0, "--to-group", 1, "--json").assertSuccess().parseJson().get("moves");
+
+            assertThat(moves.findValuesAsString("phase")).containsExactly("completed", "completed");
+            cluster.runCommand("move", "--shard", 0, "--to-group", 1).assertFailure("already in groupId=1");
+            for (String processId : PROCESS_IDS) {
+                assertThat(cluster.readMetric(processId, "shardgate_linked_bytes_total")).isPositive();
+                // The target's files outlast the deletion of the source's.
+                Path sourceStores = DataDirectory.findDirectory(cluster, processId).path().resolve("live/stores");
+                await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(sourceStores).isEmptyDirectory());
+            }
+            cluster.killAllNodes();
+            cluster.startAllNodes();
+            checkKeys(cluster);
+        }
+    }
+
     /** Changes the command lines of a stopped cluster, as an operator of deployed processes would. */
     private static void setMemberCount(ClusterFixture cluster, int memberCount) {
         Path file = cluster.getDirectory().resolve("launch.json");

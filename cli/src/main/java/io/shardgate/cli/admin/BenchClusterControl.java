@@ -46,6 +46,7 @@ public final class BenchClusterControl implements ClusterControl {
         var localCluster = cluster.findLocalCluster();
         if (localCluster == null) {
             return callCoordinator(AdminSession::getStatus).nodes().stream()
+                    .filter(node -> node.processId().isEmpty() || node.processId().equals(node.nodeId()))
                     .map(node ->
                             new ServerProcess(node.nodeId(), Role.STORAGE, -1, toHttpAddress(node.address()), null))
                     .toList();

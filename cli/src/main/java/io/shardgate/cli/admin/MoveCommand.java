@@ -1,5 +1,10 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.ArrayList;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.session.MoveReport;
 import io.shardgate.cli.text.CliException;
@@ -22,7 +27,7 @@ import picocli.CommandLine.Parameters;
         description = "Move a shard to another group and wait. Exits with 0 only if the move completed.")
 public final class MoveCommand implements Runnable {
     // Not marked as required, because picocli would then require them of the subcommands too.
-    @Option(names = "--shard", paramLabel = "N", description = "The shard to move. Required.")
+    @Option(names = "--shard", paramLabel = "N", description = "The shard to move, or a split one, whose descendants move. Required.")
     private @Nullable Integer shardId;
 
     @Option(names = "--to-group", paramLabel = "G", description = "The target group. Required.")
@@ -64,17 +69,59 @@ public final class MoveCommand implements Runnable {
             throw new CliException("--max-freeze must be greater than 0");
         }
         try (AdminSession session = admin.openSession()) {
-            MoveStatus move = session.startMove(new AdminCommand.MoveShard(
-                    shardId, targetGroupId, maxFreeze.toNanos(), copyBytesPerSecond, catchUpBytesPerSecond));
-            if (returnsAtStart) {
-                admin.printResult(StatusJson.toJson(move), "Started move " + move.moveId());
-                return;
+            if (listDescendants(session, shardId).isEmpty()) {
+                MoveStatus move = runMove(session, shardId, targetGroupId);
+                admin.printResult(StatusJson.toJson(move), describeMove(move));
+                requireSuccess(move);
+            } else {
+                moveDescendants(session, shardId, targetGroupId);
             }
-            move = session.waitForMove(move, progress -> {});
-            admin.printResult(StatusJson.toJson(move), MoveReport.formatOutcome(move));
-            if (move.phase() != MoveProgress.Phase.COMPLETED) {
-                throw new CliException("move " + move.moveId() + " was aborted: " + move.reason());
+        }
+    }
+
+    /** Moves one at a time, and stops at an abort. The list is read again each time, because a descendant may be split meanwhile. */
+    private void moveDescendants(AdminSession session, int splitShardId, int groupId) {
+        List<MoveStatus> moves = new ArrayList<>();
+        try {
+            while (true) {
+                Optional<ShardStatus> next = listDescendants(session, splitShardId).stream()
+                        .filter(shard -> shard.groupId() != groupId
+                                && moves.stream().noneMatch(move -> ShardIds.containsShard(move.shardId(), shard.shardId())))
+                        .findFirst();
+                if (next.isEmpty()) {
+                    break;
+                }
+                moves.add(runMove(session, next.get().shardId(), groupId));
+                requireSuccess(moves.getLast());
             }
+            if (moves.isEmpty()) {
+                throw new CliException("all descendants of shardId=" + splitShardId + " are already in groupId=" + groupId);
+            }
+        } finally {
+            if (!moves.isEmpty()) {
+                admin.printResult(StatusJson.toJson(moves), moves.stream().map(this::describeMove).collect(Collectors.joining("\n")));
+            }
+        }
+    }
+
+    private static List<ShardStatus> listDescendants(AdminSession session, int ancestorId) {
+        return session.getStatus().shards().stream()
+                .filter(shard -> shard.shardId() != ancestorId && ShardIds.streamPath(shard.shardId()).anyMatch(id -> id == ancestorId))
+                .toList();
+    }
+
+    private MoveStatus runMove(AdminSession session, int movedShardId, int groupId) {
+        MoveStatus move = session.startMove(new AdminCommand.MoveShard(movedShardId, groupId, maxFreeze.toNanos(), copyBytesPerSecond, catchUpBytesPerSecond));
+        return returnsAtStart ? move : session.waitForMove(move, progress -> {});
+    }
+
+    private String describeMove(MoveStatus move) {
+        return returnsAtStart ? "Started move " + move.moveId() : MoveReport.formatOutcome(move);
+    }
+
+    private void requireSuccess(MoveStatus move) {
+        if (!returnsAtStart && move.phase() != MoveProgress.Phase.COMPLETED) {
+            throw new CliException("move " + move.moveId() + " was aborted: " + move.reason());
         }
     }
 

@@ -30,15 +30,36 @@ public final class CapacityCheck {
     /** Volumes that fill together reach their limits within this time of each other. */
     private static final long LOW_SPACE_SWITCHOVER_DELAY_MILLIS = 2_000;
 
-    private record Demand(long byteCount, int shardCount) {
+    /** {@code linkedBytesByProcessId} is the part of {@code byteCount} that a process has already, and links instead of copying. */
+private record Demand(long byteCount, int shardCount, Map<String, Long> linkedBytesByProcessId) {
         static final Demand NONE = new Demand(0, 0);
 
+        Demand(long byteCount, int shardCount) {
+            this(byteCount, shardCount, Map.of());
+        }
+
         Demand addShard(long sizeBytes) {
-            return new Demand(byteCount + sizeBytes, shardCount + 1);
+            return addDemand(new Demand(sizeBytes, 1));
+        }
+
+        Demand addMove(ClusterState state, Shard shard, long sizeBytes) {
+            Group source = state.getGroups().get(shard.getRoute().groupId());
+            Map<String, Long> linkedBytes = new HashMap<>();
+            if (source != null) {
+                source.listNodes(node -> node.getProcess().memberCount() > 1 && node.isVerified() && !node.getStoreHealth().isDamaged(shard.id))
+                        .forEach(node -> linkedBytes.put(node.getProcess().processId(), sizeBytes));
+            }
+            return addDemand(new Demand(sizeBytes, 1, linkedBytes));
+        }
+
+        long getCopiedBytes(Node node) {
+            return byteCount - linkedBytesByProcessId.getOrDefault(node.getProcess().processId(), 0L);
         }
 
         Demand addDemand(Demand other) {
-            return new Demand(byteCount + other.byteCount, shardCount + other.shardCount);
+            Map<String, Long> linkedBytes = new HashMap<>(linkedBytesByProcessId);
+other.linkedBytesByProcessId.forEach((processId, bytes) -> linkedBytes.merge(processId, bytes, Long::sum));
+return new Demand(byteCount + other.byteCount, shardCount + other.shardCount, linkedBytes);
         }
 
         long countDescriptors() {
@@ -86,7 +107,7 @@ public final class CapacityCheck {
         return findShortage(
                 state,
                 target,
-                sumIncomingMoves(state, target).addShard(shard.getSizeBytes()),
+                sumIncomingMoves(state, target).addMove(state, shard, shard.getSizeBytes()),
                 group -> sumIncomingMoves(state, group));
     }
 
@@ -127,7 +148,7 @@ public final class CapacityCheck {
         for (Shard shard : shards) {
             List<Group> targets = targetFinder.apply(shard);
             for (Group target : targets) {
-                Demand demand = demands.getOrDefault(target, Demand.NONE).addShard(shard.getSizeBytes());
+                Demand demand = demands.getOrDefault(target, Demand.NONE).addMove(state, shard, shard.getSizeBytes());
                 String targetShortage =
                         findShortage(state, target, demand, group -> demands.getOrDefault(group, Demand.NONE));
                 // The last target takes what fits nowhere, so that the result names the whole excess.
@@ -258,8 +279,8 @@ public final class CapacityCheck {
         for (Move move : target.getMoves()) {
             if (move.getPlan().target().groupId() == target.id
                     && move.getProgress().phase() == Phase.COPYING) {
-                long sizeBytes = state.getShard(move.getPlan().shardId()).getSizeBytes();
-                demand = demand.addShard(Math.max(sizeBytes, move.getProgress().totalBytes())
+                Shard shard = state.getShard(move.getPlan().shardId());
+                demand = demand.addMove(state, shard, Math.max(shard.getSizeBytes(), move.getProgress().totalBytes())
                         - move.getProgress().copiedBytes());
             }
         }
@@ -288,7 +309,7 @@ public final class CapacityCheck {
         if (capacity == null) {
             return "";
         }
-        long requiredBytes = demand.byteCount() + (long) (minFreeFactor * capacity.minFreeBytes());
+        long requiredBytes = demand.getCopiedBytes(node) + (long) (minFreeFactor * capacity.minFreeBytes());
         if (requiredBytes > capacity.freeBytes()) {
             return describeSpace(node, capacity, requiredBytes);
         }

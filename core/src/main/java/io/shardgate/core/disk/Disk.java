@@ -81,6 +81,12 @@ public interface Disk {
      */
     CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond);
 
+    /**
+     * Like {@link #startCopy}, with hard links to the files of a checkpoint that another member of this process serves. The copy takes no
+     * space, reads no table file, and must be neither relayed nor resumed. It fails if no such member has the checkpoint.
+     */
+    CheckpointCopy startLink(CheckpointLocation checkpoint);
+
     /** Returns where the storage node at {@code memberAddress} serves checkpoints. Does not block. */
     String getTransferAddress(String memberAddress);
 

@@ -59,11 +59,15 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) String checkpointId,
             @Tag(4) long bytesPerSecond) implements MoveMessage {}
 
+    /** {@code isLinkable}: the member is verified, and its store is not disputed, so a target member may keep these very files. */
     @Tag(41)
     record ExportReply(
             @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
-            @Tag(4) CheckpointLocation checkpoint) implements MoveMessage {}
+            @Tag(4) CheckpointLocation checkpoint, @Tag(value = 1000, level = FormatLevels.SHARED_PROCESSES) boolean isLinkable) implements MoveMessage {}
+
+    /** The checkpoint of the source member in the process of {@code targetNodeId}; absent while that member creates it. */
+    record LocalExport(@Tag(1) String targetNodeId, @Tag(2) @Nullable CheckpointLocation checkpoint) {}
 
     /** The member cannot serve a checkpoint for this move, or no longer. */
     @Tag(59)
@@ -78,6 +82,7 @@ public sealed interface MoveMessage extends Message {
      * @param slowIntervalCount increases with each interval in which the source's commits were slower than without a copy
      * @param minSequence at most that of {@code checkpoint}; a member resumes an uninstalled copy of an earlier one
      * @param isProvisional the target should not install the checkpoint, because a later one may follow
+     * @param localExports what target members may link instead of copying {@code checkpoint}
      */
     @Tag(42)
     record MoveOffer(
@@ -91,7 +96,7 @@ public sealed interface MoveMessage extends Message {
             long minSequence,
 
             @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
-            boolean isProvisional)
+            boolean isProvisional, @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES) List<LocalExport> localExports)
             implements MoveMessage {}
 
     /**
@@ -100,6 +105,7 @@ public sealed interface MoveMessage extends Message {
      * @param checkpoint names the sender, which may be another target member
      * @param mayInstall no other member needs this one as a relay, and no later checkpoint follows
      * @param minSequence see {@link MoveOffer}
+     * @param mayLink {@code checkpoint} is a {@link LocalExport}
      */
     @Tag(43)
     record CopyRequest(
@@ -109,7 +115,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(5) boolean mayInstall,
 
             @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
-            long minSequence)
+            long minSequence, @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES) boolean mayLink)
             implements MoveMessage {}
 
     /** {@code VERIFIED} is complete, but not yet installed. */

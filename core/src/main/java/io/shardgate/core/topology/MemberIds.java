@@ -21,6 +21,12 @@ public final class MemberIds {
                 .toList();
     }
 
+    /** Judges by the node IDs and the addresses alone, so the result is only a hint. */
+    public static boolean mayShareProcess(Member first, Member second) {
+        return guessProcessId(first.nodeId()).equals(guessProcessId(second.nodeId()))
+                && first.address().startsWith(second.address().substring(0, second.address().lastIndexOf(':') + 1));
+    }
+
     /** Inverts {@link #formatNodeId}. The ID of a process may have the same form, so a {@link ProcessDescription} takes precedence. */
     public static String guessProcessId(String nodeId) {
         Matcher matcher = FURTHER_MEMBER_ID.matcher(nodeId);

@@ -67,9 +67,16 @@ public final class Checkpoints {
 
     /** Returns a new, durable store directory with hard links to the table files of a served checkpoint. */
     public Path cloneCheckpoint(String checkpointId) throws IOException {
-        ServedCheckpoint checkpoint = Objects.requireNonNull(findCheckpoint(checkpointId));
+        Path directory = parentDirectory.resolve("checkpoint-" + UUID.randomUUID());
+        cloneCheckpoint(checkpointId, directory);
+        return directory;
+    }
+
+    /** Like {@link #cloneCheckpoint(String)}, into the new {@code directory} on the same volume. Throws if the checkpoint is deleted meanwhile. */
+    public void cloneCheckpoint(String checkpointId, Path directory) throws IOException {
+        ServedCheckpoint checkpoint = requireCheckpoint(checkpointId);
         deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
-        Path directory = Files.createDirectory(parentDirectory.resolve("checkpoint-" + UUID.randomUUID()));
+        Files.createDirectory(directory);
         for (CheckpointFile file : checkpoint.files()) {
             Path source = checkpoint.directory().resolve(file.name());
             if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) {
@@ -81,8 +88,17 @@ public final class Checkpoints {
                 }
             }
         }
+        // The deletion truncates a file that had no other link when it began.
+        requireCheckpoint(checkpointId);
         StoreDirectory.writeFormatFile(directory);
-        return directory;
+    }
+
+    private ServedCheckpoint requireCheckpoint(String checkpointId) throws IOException {
+        ServedCheckpoint checkpoint = findCheckpoint(checkpointId);
+        if (checkpoint == null) {
+            throw new IOException("checkpointId=" + checkpointId + " is not served");
+        }
+        return checkpoint;
     }
 
     public void deleteCheckpoint(String checkpointId) throws IOException {

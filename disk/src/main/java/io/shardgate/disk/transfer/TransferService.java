@@ -1,5 +1,10 @@
 package io.shardgate.disk.transfer;
 
+import java.util.function.LongConsumer;
+import io.shardgate.disk.store.Checkpoints.ServedCheckpoint;
+import io.shardgate.disk.store.Checkpoints;
+import java.io.IOException;
+import java.nio.file.Path;
 import io.shardgate.core.codec.ChunkBuffers;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.TransferMessage;
@@ -22,10 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class TransferService implements StateMachine {
     private static final long CHECK_INTERVAL_NANOS = ChunkFetcher.STALL_TIMEOUT_NANOS / 10;
 
+    /** No later copy adopts such a directory, because it would write to the files of another store. */
+    private static final String LINK_PREFIX = "link-";
+
     private final Environment environment;
     private final Executor executor;
     private final TransferFiles storage;
     private final CheckpointServer server;
+    private final LongConsumer linkedBytesCounter;
     private final AtomicLong lastCopyId = new AtomicLong();
     private final Map<Long, CopyReceiver> receiversById = new HashMap<>();
 
@@ -34,6 +43,7 @@ public final class TransferService implements StateMachine {
         this.environment = environment;
         this.executor = executor;
         this.storage = storage;
+        linkedBytesCounter = environment.getMetrics().createCounter("shardgate_linked_bytes_total", "Checkpoint bytes that moves have linked instead of copying them");
         server = new CheckpointServer(environment, storage.checkpoints(), receiversById.values());
     }
 
@@ -52,6 +62,33 @@ public final class TransferService implements StateMachine {
             receiver.startCopy();
             checkCopy(copy, receiver);
         });
+        return copy;
+    }
+
+    /** Starts to link a checkpoint of {@code source}, which is null unless its member is in this process. Callable from any thread. */
+    public IncomingCopy startLink(CheckpointLocation location, @Nullable Checkpoints source) {
+        long copyId = lastCopyId.incrementAndGet();
+        Path directory = storage.temporaryDirectory().resolve(LINK_PREFIX + copyId);
+        IncomingCopy copy = new IncomingCopy(this, copyId, location, new CopyWriter(directory, storage));
+        executor.execute(() -> environment.runBlocking(WorkerLane.LOG, () -> linkFiles(copy, source, directory), _ -> linkedBytesCounter.accept(copy.getCopiedBytes())));
+        return copy;
+    }
+
+    private IncomingCopy linkFiles(IncomingCopy copy, @Nullable Checkpoints source, Path directory) {
+        String checkpointId = copy.getLocation().checkpointId();
+        ServedCheckpoint checkpoint = source == null ? null : source.findCheckpoint(checkpointId);
+        if (source == null || checkpoint == null) {
+            copy.markFailed("no member of this process serves it");
+            return copy;
+        }
+        try {
+            storage.descriptorBudget().admitCopy(copy, checkpoint.files().size());
+            source.cloneCheckpoint(checkpointId, directory);
+            copy.setCopiedBytes(copy.getLocation().byteCount());
+            copy.markCompleted();
+        } catch (IOException e) {
+            copy.markFailed("cannot link its files: " + e);
+        }
         return copy;
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import java.util.stream.Stream;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +20,8 @@ final class SimulatedCopy implements CheckpointCopy {
     private final SimulatedDisk disk;
     private final CheckpointLocation checkpoint;
     private final @Nullable DiskHost source;
+    private final boolean isLink;
+    private boolean hasLinkedDamage;
     private long rateLimitNanos;
     private State state = State.RUNNING;
     private @Nullable Rows copiedRows;
@@ -28,6 +31,11 @@ final class SimulatedCopy implements CheckpointCopy {
     private long senderWaitNanos;
 
     SimulatedCopy(SimulatedDisk disk, CheckpointLocation checkpoint, long bytesPerSecond) {
+        this(disk, checkpoint, bytesPerSecond, false);
+    }
+
+    private SimulatedCopy(SimulatedDisk disk, CheckpointLocation checkpoint, long bytesPerSecond, boolean isLink) {
+        this.isLink = isLink;
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.source = disk.host.network.resolveAddress(disk.host, checkpoint.address()) instanceof DiskHost host
@@ -36,6 +44,33 @@ final class SimulatedCopy implements CheckpointCopy {
                 : null;
         setBytesPerSecond(bytesPerSecond);
         scheduleStep(chooseStepNanos());
+    }
+
+    static SimulatedCopy createLink(SimulatedDisk disk, CheckpointLocation checkpoint) {
+        return new SimulatedCopy(disk, checkpoint, 0, true);
+    }
+
+    /** A link reads no file, so it keeps the damage of its source. */
+    boolean hasLinkedDamage() {
+        return hasLinkedDamage;
+    }
+
+    private void linkFiles() {
+        SimulatedDisk sourceDisk = disk.host.listProcessMembers().stream()
+                .filter(member -> member.getNodeId().equals(checkpoint.nodeId()))
+                .flatMap(member -> Stream.ofNullable(((DiskHost) member).getDisk()))
+                .findFirst()
+                .orElse(null);
+        copiedRows = sourceDisk == null ? null : sourceDisk.checkpoints.get(checkpoint.checkpointId());
+        if (sourceDisk == null || copiedRows == null || disk.context.random().nextBoolean(disk.host.copyFailureProbability)) {
+            state = State.FAILED;
+            disk.context.recordEvent("disk.linkFailed", disk.host);
+            return;
+        }
+        hasLinkedDamage = sourceDisk.damagedStoresByCheckpointId.containsKey(checkpoint.checkpointId());
+        completedStepCount = STEP_COUNT;
+        state = State.COMPLETED;
+        disk.context.recordEvent("disk.linkCompleted", disk.host);
     }
 
     @Override
@@ -61,6 +96,7 @@ final class SimulatedCopy implements CheckpointCopy {
     @Override
     public CheckpointCopy resumeCopy(CheckpointLocation newCheckpoint, long bytesPerSecond) {
         disk.checkUsage(disk.copies.contains(this), "resumeCopy got a copy that is cancelled or installed");
+        disk.checkUsage(!isLink, "resumeCopy got a link");
         cancelCopy();
         SimulatedCopy copy = (SimulatedCopy) disk.startCopy(newCheckpoint, bytesPerSecond);
         if (newCheckpoint.checkpointId().equals(checkpoint.checkpointId())) {
@@ -99,7 +135,7 @@ final class SimulatedCopy implements CheckpointCopy {
     /** Returns the checkpoint's rows if {@code sourceDisk} has created it, or has received the next step of it. */
     private @Nullable Rows findServedRows(SimulatedDisk sourceDisk) {
         for (SimulatedCopy relay : sourceDisk.copies) {
-            if (relay.checkpoint.checkpointId().equals(checkpoint.checkpointId())
+            if (!relay.isLink && relay.checkpoint.checkpointId().equals(checkpoint.checkpointId())
                     && relay.completedStepCount > completedStepCount) {
                 return relay.copiedRows;
             }
@@ -114,7 +150,10 @@ final class SimulatedCopy implements CheckpointCopy {
             scheduleStep(STALL_POLL_NANOS);
             return;
         }
-        if (source == null) {
+        if (isLink) {
+            linkFiles();
+            return;
+        } else if (source == null) {
             state = State.FAILED;
             return;
         }

@@ -202,6 +202,13 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public CheckpointCopy startLink(CheckpointLocation checkpoint) {
+        SimulatedCopy copy = SimulatedCopy.createLink(this, checkpoint);
+        copies.add(copy);
+        return copy;
+    }
+
+    @Override
     public String getTransferAddress(String memberAddress) {
         return memberAddress;
     }
@@ -215,6 +222,9 @@ public final class SimulatedDisk implements Disk {
             image.copiedStoreIds.add(storeId);
             SimulatedCopy installed = (SimulatedCopy) copy;
             image.stores.put(storeId, installed.getCopiedRows());
+            if (installed.hasLinkedDamage()) {
+                image.damagedStoreIds.add(storeId);
+            }
             host.diskObservers.forEach(
                     observer -> observer.handleInstallation(host, storeId, installed.getCheckpointId()));
         });

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
@@ -122,10 +123,20 @@ public final class CheckpointExports {
         if (failure != null) {
             export.requester.sendMessage(new ExportFailure(export.move, nodeId, failure));
         } else if (checkpoint != null) {
-            export.requester.sendMessage(new ExportReply(export.move, nodeId, checkpoint));
+            export.requester.sendMessage(new ExportReply(export.move, nodeId, checkpoint, isLinkable(export.move.shardId())));
         } else if (source.hasStarted()) {
             export.requester.sendMessage(new ExportStart(export.move, nodeId));
         }
+    }
+
+    private boolean isLinkable(int shardId) {
+        ShardState shard = data.state().findShard(shardId);
+        return data.state().getFormatLevel() >= FormatLevels.SHARED_PROCESSES
+                && data.member().isVerified()
+                && !data.member().isBlank()
+                && shard != null
+                && !shard.isDisputed()
+                && !data.replicas().getLineage().listDisputedShardIds().contains(shardId);
     }
 
     private boolean isExporting(StoreId move) {

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import org.jspecify.annotations.Nullable;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -34,6 +35,7 @@ public final class CheckpointImports {
         final CheckpointLocation checkpoint;
         final CheckpointCopy copy;
         final long startNanos;
+        final boolean isLink;
         Peer requester;
         long requestedNanos;
         boolean mayInstall;
@@ -43,6 +45,7 @@ public final class CheckpointImports {
             this.move = request.move();
             this.checkpoint = request.checkpoint();
             this.copy = copy;
+            this.isLink = request.mayLink();
             this.requester = requester;
             this.startNanos = startNanos;
         }
@@ -69,9 +72,7 @@ public final class CheckpointImports {
         }
         Import running = imports.get(storeId);
         if (running == null || needsResumption(running, request)) {
-            CheckpointCopy copy = context.space()
-                    .startCopy(request.checkpoint(), request.bytesPerSecond(), running == null ? null : running.copy);
-            running = new Import(request, copy, sender, context.getNanoTime());
+            running = new Import(request, startCopy(request, running), sender, context.getNanoTime());
             imports.put(storeId, running);
         }
         running.copy.setBytesPerSecond(request.bytesPerSecond());
@@ -82,9 +83,20 @@ public final class CheckpointImports {
         pollImports();
     }
 
+    /** A copy never resumes a link, whose files are those of another store. */
+    private CheckpointCopy startCopy(CopyRequest request, @Nullable Import previous) {
+        boolean isResumable = previous != null && !previous.isLink && !request.mayLink();
+        if (previous != null && !isResumable) {
+            previous.copy.cancelCopy();
+        }
+        return request.mayLink()
+                ? context.disk().startLink(request.checkpoint())
+                : context.space().startCopy(request.checkpoint(), request.bytesPerSecond(), previous != null && isResumable ? previous.copy : null);
+    }
+
     private boolean needsResumption(Import running, CopyRequest request) {
         return switch (running.copy.getState()) {
-            case RUNNING -> !running.checkpoint.equals(request.checkpoint());
+            case RUNNING -> !running.checkpoint.equals(request.checkpoint()) || running.isLink != request.mayLink();
             case COMPLETED -> running.checkpoint.sequence() < request.minSequence();
             case FAILED ->
                 context.getNanoTime() - running.startNanos > RETRY_DELAY_NANOS

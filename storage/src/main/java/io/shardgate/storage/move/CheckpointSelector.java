@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.MoveMessage.LocalExport;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -59,6 +60,7 @@ final class CheckpointSelector {
     private final ShardState shard;
     private final MovePlan plan;
     private final CopyRounds rounds;
+    private final LocalExports localExports;
     private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
     private final TreeMap<String, Long> slowRatesByNodeId = new TreeMap<>();
     private final Set<String> timedOutNodeIds = new HashSet<>();
@@ -74,6 +76,7 @@ final class CheckpointSelector {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
+        this.localExports = new LocalExports(context, plan);
         this.rounds = new CopyRounds(
                 Math.min(MIN_ROUND_BACKLOG_BYTES, context.node().settings().logCacheBytes() / 4));
     }
@@ -92,7 +95,7 @@ final class CheckpointSelector {
                 checkpoint,
                 context.primary().pollSlowIntervalCount(),
                 offeredMinSequence,
-                isProvisional(backlogBytes));
+                isProvisional(backlogBytes), localExports.listExports());
     }
 
     /** Requests a later checkpoint if the target has copied the current one, and a further round is worthwhile. */
@@ -110,7 +113,7 @@ final class CheckpointSelector {
     }
 
     private boolean isProvisional(long backlogBytes) {
-        return checkpoint != null
+        return checkpoint != null && !localExports.isComplete()
                 && context.data().state().getFormatLevel() >= FormatLevels.FILE_CATCH_UP
                 && rounds.isProvisional(
                         checkpoint.sequence(), checkpoint.byteCount(), backlogBytes, context.getNanoTime());
@@ -118,6 +121,7 @@ final class CheckpointSelector {
 
     /** Repeats the request, so that a restarted exporter creates the checkpoint again. */
     void requestCheckpoint() {
+        localExports.requestCheckpoints(rounds.getMinSequence());
         List<Member> candidates = listCandidates();
         if (candidates.isEmpty()) {
             return;
@@ -146,9 +150,11 @@ final class CheckpointSelector {
                 : "no source member can create a checkpoint: " + failuresByNodeId;
     }
 
-    /** Returns whether the checkpoint has changed. */
+    /** Returns whether an offered checkpoint has changed. */
     boolean handleMessage(MoveMessage message) {
         CheckpointLocation previous = checkpoint;
+        List<LocalExport> previousExports = localExports.listExports();
+        localExports.handleMessage(message);
         switch (message) {
             case ExportFailure failure -> failuresByNodeId.put(failure.nodeId(), failure.reason());
             case ExportStart start
@@ -163,7 +169,7 @@ final class CheckpointSelector {
             case SlowSenderReport report when step == ExportStep.SERVED -> replaceSlowSender(report);
             default -> {}
         }
-        return !Objects.equals(previous, checkpoint);
+        return !Objects.equals(previous, checkpoint) || !previousExports.equals(localExports.listExports());
     }
 
     /** Selects a member that has not been slow, or else the fastest. */

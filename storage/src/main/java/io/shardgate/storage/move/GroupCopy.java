@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.MoveMessage.LocalExport;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The target primary's control of a move's copy, until every member of its group holds a checkpoint. The members form a chain: the
  * first copies from the source, and each other one from its predecessor. The primary is last, so that it sends nothing.
+ * A member with a {@link LocalExport} links that instead, and is not in the chain.
  */
 final class GroupCopy {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupCopy.class);
@@ -35,6 +37,9 @@ final class GroupCopy {
     /** Lets a member regain the time of a stall, and so return to the chunks that its relay has in memory. */
     private static final double RELAY_RATE_FACTOR = 1.25;
 
+    /** A member waits this long for the checkpoint in its own process. It then copies, and links that one once it exists. */
+    private static final long LOCAL_EXPORT_TIMEOUT_NANOS = SECOND / 10 * 8;
+
     private final MoveContext context;
     private final MovePlan plan;
     private final RemoteGroup source;
@@ -42,6 +47,8 @@ final class GroupCopy {
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
+    private List<LocalExport> localExports = List.of();
+    private long offeredNanos;
     private long minSequence;
     private boolean isOfferProvisional;
 
@@ -56,10 +63,15 @@ final class GroupCopy {
     void handleOffer(MoveOffer offer) {
         sourceRate.updateRate(context.getNanoTime(), getCopiedBytes(), offer.slowIntervalCount());
         isOfferProvisional = offer.isProvisional();
+        boolean haveLocalExportsChanged = !offer.localExports().equals(localExports);
+        localExports = offer.localExports();
         if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
+            offeredNanos = context.getNanoTime();
             checkpoint = offer.checkpoint();
             minSequence = offer.minSequence();
             copiesByNodeId.values().forEach(copy -> copy.forgetEarlierCopy(minSequence));
+            requestCopies();
+        } else if (haveLocalExportsChanged) {
             requestCopies();
         }
     }
@@ -102,12 +114,22 @@ final class GroupCopy {
         List<CheckpointLocation> senders = new ArrayList<>(List.of(origin));
         for (Member member : chain) {
             MemberCopy copy = requireNonNull(copiesByNodeId.get(member.nodeId()));
+            LocalExport localExport = findLocalExport(member);
+            CheckpointLocation linkable = localExport == null ? null : localExport.checkpoint();
+            if (linkable != null && linkable.sequence() >= minSequence && !copy.hasFailedToLink(linkable)) {
+                copy.recordLinkRequest(linkable);
+                context.sendToMember(member, new CopyRequest(plan.getIdentity(), linkable, 0, mayInstall, minSequence, true));
+                continue;
+            } else if (localExport != null && copy.isUnstarted() && nowNanos - offeredNanos < LOCAL_EXPORT_TIMEOUT_NANOS) {
+                copy.postponeRequest(nowNanos);
+                continue;
+            }
             CheckpointLocation sender = copy.selectSender(senders, nowNanos);
             long bytesPerSecond = plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE && !sender.equals(origin)
                     ? (long) (RELAY_RATE_FACTOR * getRateLimit())
                     : getRateLimit();
             context.sendToMember(
-                    member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence));
+                    member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence, false));
             if (copy.canRelay(origin, nowNanos)) {
                 senders.addFirst(new CheckpointLocation(
                         context.node().disk().getTransferAddress(member.address()),
@@ -117,6 +139,10 @@ final class GroupCopy {
                         member.nodeId()));
             }
         }
+    }
+
+    private @Nullable LocalExport findLocalExport(Member member) {
+        return localExports.stream().filter(export -> export.targetNodeId().equals(member.nodeId())).findFirst().orElse(null);
     }
 
     /** Returns the progress of the slowest member. */

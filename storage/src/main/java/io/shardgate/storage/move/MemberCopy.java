@@ -24,6 +24,8 @@ final class MemberCopy {
     record Slowness(long bytesPerSecond, long durationNanos) {}
 
     private @Nullable CopyReply reply;
+    private @Nullable CheckpointLocation linkRequest;
+    private @Nullable CheckpointLocation failedLink;
     private long copiedBytes;
     private long lastReplyNanos;
     private @Nullable CopyReply sampleStart;
@@ -45,6 +47,9 @@ final class MemberCopy {
     /** Returns whether the copy's state has changed. */
     boolean recordReply(CopyReply newReply, long nowNanos) {
         boolean isChanged = !hasState(newReply.state());
+        if (newReply.state() == CopyState.FAILED && newReply.checkpoint().equals(linkRequest)) {
+            failedLink = linkRequest;
+        }
         reply = newReply;
         copiedBytes = newReply.copiedBytes();
         lastReplyNanos = nowNanos;
@@ -56,6 +61,24 @@ final class MemberCopy {
         if (reply != null && !isInstalled() && reply.checkpoint().sequence() < minSequence) {
             reply = null;
         }
+    }
+
+    void recordLinkRequest(CheckpointLocation checkpoint) {
+        linkRequest = checkpoint;
+    }
+
+    boolean hasFailedToLink(CheckpointLocation checkpoint) {
+        return checkpoint.equals(failedLink);
+    }
+
+    /** Returns whether the member has reported no copy of the current round. */
+    boolean isUnstarted() {
+        return reply == null;
+    }
+
+    /** A member that gets no request is not silent. */
+    void postponeRequest(long nowNanos) {
+        lastReplyNanos = nowNanos;
     }
 
     boolean isInstalled() {
