@@ -34,3 +34,17 @@ released it, and a holder evicts by its ordinary policy, 512 KiB of the ring eac
 - The advice to empty a removed member's directory would have deleted the other members too, on all three machines. It now names the subdirectory.
 - Release 0.4.0 runs only the first member of a directory, so the others join no group below format level 6.
 - With one process down, ten of its members counted as a mass outage, and no spare replaced them.
+
+## Local moves
+
+The three source stores are at different sequences, and the protocol already allowed that of the three target stores: the replay starts at the lowest, and each
+member skips what it has. So the source primary asks every member that has a target member beside it for a checkpoint, which is at or after the move's pin, and lists these in its offer.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who asks for the checkpoint? | The source primary, with the existing messages | The target member, through shared memory. The simulator could not reorder or lose that call. |
+| A source member lags | Its neighbor waits 0.8 s, then copies, and links once the checkpoint exists | Waiting, which lets a lagging follower hold up a small move. Copying to the end, which takes minutes for a large shard. |
+| Are linked files verified? | No. Each machine keeps the files that it had, so its undetected damage stays on one member. The scrub that follows each move reads them. | Reading them, which takes as long as a copy |
+| How do linked stores vote in that scrub? | As copies of different checkpoints, so a difference becomes a dispute | As independent stores. Their sources may be unconfirmed copies of one wrong store. |
+| Can a copy resume a link? | No, and no restart adopts its directory. A copy writes to its files, which would be those of another store. | |
+| A checkpoint is deleted while it is linked | The link fails unless the checkpoint is still served after the last file, because the deletion truncates a file that has one link | |
