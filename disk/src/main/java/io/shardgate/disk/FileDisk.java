@@ -1,6 +1,5 @@
 package io.shardgate.disk;
 
-import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.Disk;
@@ -25,6 +24,7 @@ import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
+import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.disk.store.ReadHangs;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.store.StoreMerger;

@@ -1,15 +1,15 @@
 package io.shardgate.disk;
 
-import io.shardgate.disk.store.Checkpoints;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.disk.store.StoreEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What the {@link FileDisk}s of a process share: the reserve, the measurements of space and descriptors, and RocksDB's memory and threads. */
 public final class SharedVolume implements AutoCloseable {

@@ -1,27 +1,25 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.runtime.Host;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.ExportReply;
-import io.shardgate.core.message.ReplicationMessage;
-import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Moves shard 0 from group 0 to group 1, which is in the same three processes. */
 class LocalMoveTest {
-    private final Scenario scenario = new Scenario(1, ClusterSettings.createDefault(2, 1, 4).withMembersPerProcess(2));
+    private final Scenario scenario =
+            new Scenario(1, ClusterSettings.createDefault(2, 1, 4).withMembersPerProcess(2));
     private final SimulatedCluster cluster = scenario.cluster;
 
     @Test
@@ -73,7 +71,8 @@ class LocalMoveTest {
         scenario.getAsyncFollower(0).injectLag(5 * SECOND, 5 * SECOND, 0);
         scenario.submitDeposit();
 
-        assertThat(scenario.awaitMove(scenario.startMove(0, 1)).durationMillis()).isLessThan(2_000);
+        assertThat(scenario.awaitMove(scenario.startMove(0, 1)).durationMillis())
+                .isLessThan(2_000);
 
         assertThat(countEvents("disk.linkCompleted")).isEqualTo(2);
         assertThat(countEvents("disk.copyCompleted")).isEqualTo(1);
@@ -84,7 +83,9 @@ class LocalMoveTest {
         scenario.submitDeposit();
         StorageHost spare = cluster.addStorageHost(1);
         spare.startProcess();
-        cluster.runCommand(new AdminCommand.ReplaceNode(scenario.getAsyncFollower(1).getNodeId(), spare.getNodeId(), false), AdminResult.Done.class);
+        cluster.runCommand(
+                new AdminCommand.ReplaceNode(scenario.getAsyncFollower(1).getNodeId(), spare.getNodeId(), false),
+                AdminResult.Done.class);
         long copyCount = countEvents("disk.copyCompleted");
 
         scenario.completeMove(0, 1);
@@ -106,7 +107,8 @@ class LocalMoveTest {
         scenario.completeMove(0, 1);
 
         assertThat(countEvents("disk.linkCompleted")).isEqualTo(2);
-        assertThat(cluster.getGroupHosts(1)).allMatch(host -> host.getImage().listDamagedShardIds().isEmpty());
+        assertThat(cluster.getGroupHosts(1))
+                .allMatch(host -> host.getImage().listDamagedShardIds().isEmpty());
         repairDelay.endFault();
         scenario.checkRecovery();
     }
@@ -121,7 +123,8 @@ class LocalMoveTest {
         restarted.getImage().deleteStore(restarted.getImage().listStores().getLast());
         restarted.listProcessMembers().forEach(Host::startProcess);
         scenario.runForMillis(3_000);
-        List<Envelope> replies = scenario.recordMessages(hasType(ExportReply.class).and(Scenario.hasSender(restarted)));
+        List<Envelope> replies =
+                scenario.recordMessages(hasType(ExportReply.class).and(Scenario.hasSender(restarted)));
 
         scenario.completeMove(0, 1);
 

@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,7 +100,8 @@ class SimulationTest {
         // The further members of a process join no group before the upgrade; SharedProcessTest adds them after it.
         FEATURE_EVENTS.stream()
                 .filter(event -> !event.equals("admin.UpgradeCluster.Done"))
-                .forEach(event -> Stream.of("process.lostSeveralMembers", "disk.linkCompleted").forEach(sharedEvent -> missingEvents.add(List.of(event, sharedEvent))));
+                .forEach(event -> Stream.of("process.lostSeveralMembers", "disk.linkCompleted")
+                        .forEach(sharedEvent -> missingEvents.add(List.of(event, sharedEvent))));
         for (long seedCount = 0; seedCount < MAX_SEED && !missingEvents.isEmpty(); ) {
             long firstSeed = seedCount + 1;
             seedCount = Math.max(MIN_SEED_COUNT, seedCount + SEEDS_PER_BATCH);

@@ -160,18 +160,42 @@ class SharedProcessFaultTest {
             cluster.runCommand("split", "--shard", 0).assertSuccess();
             cluster.waitUntilHealthy();
 
-            JsonNode moves = cluster.runCommand("move", "--shard", 0, "--to-group", 1, "--json").assertSuccess().parseJson().get("moves");
+            JsonNode moves = cluster.runCommand("move", "--shard", 0, "--to-group", 1, "--json")
+                    .assertSuccess()
+                    .parseJson()
+                    .get("moves");
 
             assertThat(moves.findValuesAsString("phase")).containsExactly("completed", "completed");
             cluster.runCommand("move", "--shard", 0, "--to-group", 1).assertFailure("already in groupId=1");
             for (String processId : PROCESS_IDS) {
-                assertThat(cluster.readMetric(processId, "shardgate_linked_bytes_total")).isPositive();
+                assertThat(cluster.readMetric(processId, "shardgate_linked_bytes_total"))
+                        .isPositive();
                 // The target's files outlast the deletion of the source's.
-                Path sourceStores = DataDirectory.findDirectory(cluster, processId).path().resolve("live/stores");
-                await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(sourceStores).isEmptyDirectory());
+                Path sourceStores =
+                        DataDirectory.findDirectory(cluster, processId).path().resolve("live/stores");
+                await().atMost(WAIT_TIMEOUT)
+                        .untilAsserted(() -> assertThat(sourceStores).isEmptyDirectory());
             }
             cluster.killAllNodes();
             cluster.startAllNodes();
+            checkKeys(cluster);
+        }
+    }
+
+    @Test
+    void oneCommandReplacesEveryMemberOfALostProcess() {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2, "--members=2", "--spares=1")) {
+            writeKeys(cluster);
+            cluster.killNode("storage-0-0");
+
+            assertThat(cluster.runCommand("node", "replace", "storage-0-0", "--with", "spare-0")
+                            .assertSuccess()
+                            .stdout())
+                    .contains(
+                            "spare-0 has replaced storage-0-0 in group 0",
+                            "spare-0/1 has replaced storage-0-0/1 in group 1");
+
+            cluster.killNode("storage-0-1");
             checkKeys(cluster);
         }
     }

@@ -46,7 +46,8 @@ public final class BenchClusterControl implements ClusterControl {
         var localCluster = cluster.findLocalCluster();
         if (localCluster == null) {
             return callCoordinator(AdminSession::getStatus).nodes().stream()
-                    .filter(node -> node.processId().isEmpty() || node.processId().equals(node.nodeId()))
+                    .filter(node ->
+                            node.processId().isEmpty() || node.processId().equals(node.nodeId()))
                     .map(node ->
                             new ServerProcess(node.nodeId(), Role.STORAGE, -1, toHttpAddress(node.address()), null))
                     .toList();

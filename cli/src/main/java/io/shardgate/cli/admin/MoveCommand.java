@@ -1,21 +1,21 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.admin.ClusterStatus.ShardStatus;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.ArrayList;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.session.MoveReport;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.server.StatusJson;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,10 @@ import picocli.CommandLine.Parameters;
         description = "Move a shard to another group and wait. Exits with 0 only if the move completed.")
 public final class MoveCommand implements Runnable {
     // Not marked as required, because picocli would then require them of the subcommands too.
-    @Option(names = "--shard", paramLabel = "N", description = "The shard to move, or a split one, whose descendants move. Required.")
+    @Option(
+            names = "--shard",
+            paramLabel = "N",
+            description = "The shard to move, or a split one, whose descendants move. Required.")
     private @Nullable Integer shardId;
 
     @Option(names = "--to-group", paramLabel = "G", description = "The target group. Required.")
@@ -86,7 +89,8 @@ public final class MoveCommand implements Runnable {
             while (true) {
                 Optional<ShardStatus> next = listDescendants(session, splitShardId).stream()
                         .filter(shard -> shard.groupId() != groupId
-                                && moves.stream().noneMatch(move -> ShardIds.containsShard(move.shardId(), shard.shardId())))
+                                && moves.stream()
+                                        .noneMatch(move -> ShardIds.containsShard(move.shardId(), shard.shardId())))
                         .findFirst();
                 if (next.isEmpty()) {
                     break;
@@ -95,23 +99,28 @@ public final class MoveCommand implements Runnable {
                 requireSuccess(moves.getLast());
             }
             if (moves.isEmpty()) {
-                throw new CliException("all descendants of shardId=" + splitShardId + " are already in groupId=" + groupId);
+                throw new CliException(
+                        "all descendants of shardId=" + splitShardId + " are already in groupId=" + groupId);
             }
         } finally {
             if (!moves.isEmpty()) {
-                admin.printResult(StatusJson.toJson(moves), moves.stream().map(this::describeMove).collect(Collectors.joining("\n")));
+                admin.printResult(
+                        StatusJson.toJson(moves),
+                        moves.stream().map(this::describeMove).collect(Collectors.joining("\n")));
             }
         }
     }
 
     private static List<ShardStatus> listDescendants(AdminSession session, int ancestorId) {
         return session.getStatus().shards().stream()
-                .filter(shard -> shard.shardId() != ancestorId && ShardIds.streamPath(shard.shardId()).anyMatch(id -> id == ancestorId))
+                .filter(shard -> shard.shardId() != ancestorId
+                        && ShardIds.streamPath(shard.shardId()).anyMatch(id -> id == ancestorId))
                 .toList();
     }
 
     private MoveStatus runMove(AdminSession session, int movedShardId, int groupId) {
-        MoveStatus move = session.startMove(new AdminCommand.MoveShard(movedShardId, groupId, maxFreeze.toNanos(), copyBytesPerSecond, catchUpBytesPerSecond));
+        MoveStatus move = session.startMove(new AdminCommand.MoveShard(
+                movedShardId, groupId, maxFreeze.toNanos(), copyBytesPerSecond, catchUpBytesPerSecond));
         return returnsAtStart ? move : session.waitForMove(move, progress -> {});
     }
 

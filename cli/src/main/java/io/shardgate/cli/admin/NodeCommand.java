@@ -1,11 +1,14 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.server.ShardSalvage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,8 +31,16 @@ public final class NodeCommand {
                     String newNodeId,
             @Mixin GroupCommand.PlacementOptions placement,
             @Mixin AdminOptions admin) {
-        admin.executeAndPrint(new AdminCommand.ReplaceNode(
-                oldNodeId, newNodeId, placement.allowsSharedHost, placement.allowsSharedZone));
+        try (AdminSession session = admin.openSession()) {
+            List<String> summaries = new ArrayList<>();
+            ProcessReplacement.pairMembers(session.getStatus(), oldNodeId, newNodeId)
+                    .forEach((oldId, newId) -> summaries.add(session.executeCommand(
+                                    new AdminCommand.ReplaceNode(
+                                            oldId, newId, placement.allowsSharedHost, placement.allowsSharedZone),
+                                    AdminResult.Done.class)
+                            .summary()));
+            admin.printSummary(String.join("\n", summaries));
+        }
     }
 
     @Command(

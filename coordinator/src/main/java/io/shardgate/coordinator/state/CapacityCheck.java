@@ -31,7 +31,7 @@ public final class CapacityCheck {
     private static final long LOW_SPACE_SWITCHOVER_DELAY_MILLIS = 2_000;
 
     /** {@code linkedBytesByProcessId} is the part of {@code byteCount} that a process has already, and links instead of copying. */
-private record Demand(long byteCount, int shardCount, Map<String, Long> linkedBytesByProcessId) {
+    private record Demand(long byteCount, int shardCount, Map<String, Long> linkedBytesByProcessId) {
         static final Demand NONE = new Demand(0, 0);
 
         Demand(long byteCount, int shardCount) {
@@ -46,20 +46,23 @@ private record Demand(long byteCount, int shardCount, Map<String, Long> linkedBy
             Group source = state.getGroups().get(shard.getRoute().groupId());
             Map<String, Long> linkedBytes = new HashMap<>();
             if (source != null) {
-                source.listNodes(node -> node.getProcess().memberCount() > 1 && node.isVerified() && !node.getStoreHealth().isDamaged(shard.id))
+                source.listNodes(node -> node.getProcess().memberCount() > 1
+                                && node.isVerified()
+                                && !node.getStoreHealth().isDamaged(shard.id))
                         .forEach(node -> linkedBytes.put(node.getProcess().processId(), sizeBytes));
             }
             return addDemand(new Demand(sizeBytes, 1, linkedBytes));
         }
 
         long getCopiedBytes(Node node) {
-            return byteCount - linkedBytesByProcessId.getOrDefault(node.getProcess().processId(), 0L);
+            return byteCount
+                    - linkedBytesByProcessId.getOrDefault(node.getProcess().processId(), 0L);
         }
 
         Demand addDemand(Demand other) {
             Map<String, Long> linkedBytes = new HashMap<>(linkedBytesByProcessId);
-other.linkedBytesByProcessId.forEach((processId, bytes) -> linkedBytes.merge(processId, bytes, Long::sum));
-return new Demand(byteCount + other.byteCount, shardCount + other.shardCount, linkedBytes);
+            other.linkedBytesByProcessId.forEach((processId, bytes) -> linkedBytes.merge(processId, bytes, Long::sum));
+            return new Demand(byteCount + other.byteCount, shardCount + other.shardCount, linkedBytes);
         }
 
         long countDescriptors() {
@@ -280,8 +283,11 @@ return new Demand(byteCount + other.byteCount, shardCount + other.shardCount, li
             if (move.getPlan().target().groupId() == target.id
                     && move.getProgress().phase() == Phase.COPYING) {
                 Shard shard = state.getShard(move.getPlan().shardId());
-                demand = demand.addMove(state, shard, Math.max(shard.getSizeBytes(), move.getProgress().totalBytes())
-                        - move.getProgress().copiedBytes());
+                demand = demand.addMove(
+                        state,
+                        shard,
+                        Math.max(shard.getSizeBytes(), move.getProgress().totalBytes())
+                                - move.getProgress().copiedBytes());
             }
         }
         return demand;

@@ -64,10 +64,15 @@ public sealed interface MoveMessage extends Message {
     record ExportReply(
             @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
-            @Tag(4) CheckpointLocation checkpoint, @Tag(value = 1000, level = FormatLevels.SHARED_PROCESSES) boolean isLinkable) implements MoveMessage {}
+            @Tag(4) CheckpointLocation checkpoint,
+
+            @Tag(value = 1000, level = FormatLevels.SHARED_PROCESSES)
+            boolean isLinkable)
+            implements MoveMessage {}
 
     /** The checkpoint of the source member in the process of {@code targetNodeId}; absent while that member creates it. */
-    record LocalExport(@Tag(1) String targetNodeId, @Tag(2) @Nullable CheckpointLocation checkpoint) {}
+    record LocalExport(
+            @Tag(1) String targetNodeId, @Tag(2) @Nullable CheckpointLocation checkpoint) {}
 
     /** The member cannot serve a checkpoint for this move, or no longer. */
     @Tag(59)
@@ -96,7 +101,10 @@ public sealed interface MoveMessage extends Message {
             long minSequence,
 
             @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
-            boolean isProvisional, @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES) List<LocalExport> localExports)
+            boolean isProvisional,
+
+            @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES)
+            List<LocalExport> localExports)
             implements MoveMessage {}
 
     /**
@@ -115,7 +123,10 @@ public sealed interface MoveMessage extends Message {
             @Tag(5) boolean mayInstall,
 
             @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
-            long minSequence, @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES) boolean mayLink)
+            long minSequence,
+
+            @Tag(value = 1010, level = FormatLevels.SHARED_PROCESSES)
+            boolean mayLink)
             implements MoveMessage {}
 
     /** {@code VERIFIED} is complete, but not yet installed. */

@@ -24,7 +24,9 @@ public final class MemberIds {
     /** Judges by the node IDs and the addresses alone, so the result is only a hint. */
     public static boolean mayShareProcess(Member first, Member second) {
         return guessProcessId(first.nodeId()).equals(guessProcessId(second.nodeId()))
-                && first.address().startsWith(second.address().substring(0, second.address().lastIndexOf(':') + 1));
+                && first.address()
+                        .startsWith(
+                                second.address().substring(0, second.address().lastIndexOf(':') + 1));
     }
 
     /** Inverts {@link #formatNodeId}. The ID of a process may have the same form, so a {@link ProcessDescription} takes precedence. */

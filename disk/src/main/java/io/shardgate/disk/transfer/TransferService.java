@@ -1,10 +1,5 @@
 package io.shardgate.disk.transfer;
 
-import java.util.function.LongConsumer;
-import io.shardgate.disk.store.Checkpoints.ServedCheckpoint;
-import io.shardgate.disk.store.Checkpoints;
-import java.io.IOException;
-import java.nio.file.Path;
 import io.shardgate.core.codec.ChunkBuffers;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.TransferMessage;
@@ -17,10 +12,15 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.disk.store.Checkpoints;
+import io.shardgate.disk.store.Checkpoints.ServedCheckpoint;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves this node's checkpoints, and receives and relays those of others, on an event loop that does nothing else. */
@@ -43,7 +43,11 @@ public final class TransferService implements StateMachine {
         this.environment = environment;
         this.executor = executor;
         this.storage = storage;
-        linkedBytesCounter = environment.getMetrics().createCounter("shardgate_linked_bytes_total", "Checkpoint bytes that moves have linked instead of copying them");
+        linkedBytesCounter = environment
+                .getMetrics()
+                .createCounter(
+                        "shardgate_linked_bytes_total",
+                        "Checkpoint bytes that moves have linked instead of copying them");
         server = new CheckpointServer(environment, storage.checkpoints(), receiversById.values());
     }
 
@@ -70,7 +74,10 @@ public final class TransferService implements StateMachine {
         long copyId = lastCopyId.incrementAndGet();
         Path directory = storage.temporaryDirectory().resolve(LINK_PREFIX + copyId);
         IncomingCopy copy = new IncomingCopy(this, copyId, location, new CopyWriter(directory, storage));
-        executor.execute(() -> environment.runBlocking(WorkerLane.LOG, () -> linkFiles(copy, source, directory), _ -> linkedBytesCounter.accept(copy.getCopiedBytes())));
+        executor.execute(() -> environment.runBlocking(
+                WorkerLane.LOG,
+                () -> linkFiles(copy, source, directory),
+                _ -> linkedBytesCounter.accept(copy.getCopiedBytes())));
         return copy;
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.disk;
 
-import java.util.stream.Stream;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CheckpointCopy.State;
 import io.shardgate.core.topology.CheckpointLocation;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint copy that advances in steps, each of which needs the source to be reachable and to hold the files. */
@@ -62,7 +62,9 @@ final class SimulatedCopy implements CheckpointCopy {
                 .findFirst()
                 .orElse(null);
         copiedRows = sourceDisk == null ? null : sourceDisk.checkpoints.get(checkpoint.checkpointId());
-        if (sourceDisk == null || copiedRows == null || disk.context.random().nextBoolean(disk.host.copyFailureProbability)) {
+        if (sourceDisk == null
+                || copiedRows == null
+                || disk.context.random().nextBoolean(disk.host.copyFailureProbability)) {
             state = State.FAILED;
             disk.context.recordEvent("disk.linkFailed", disk.host);
             return;
@@ -135,7 +137,8 @@ final class SimulatedCopy implements CheckpointCopy {
     /** Returns the checkpoint's rows if {@code sourceDisk} has created it, or has received the next step of it. */
     private @Nullable Rows findServedRows(SimulatedDisk sourceDisk) {
         for (SimulatedCopy relay : sourceDisk.copies) {
-            if (!relay.isLink && relay.checkpoint.checkpointId().equals(checkpoint.checkpointId())
+            if (!relay.isLink
+                    && relay.checkpoint.checkpointId().equals(checkpoint.checkpointId())
                     && relay.completedStepCount > completedStepCount) {
                 return relay.copiedRows;
             }

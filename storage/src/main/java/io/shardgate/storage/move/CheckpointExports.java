@@ -1,8 +1,8 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
@@ -123,7 +123,8 @@ public final class CheckpointExports {
         if (failure != null) {
             export.requester.sendMessage(new ExportFailure(export.move, nodeId, failure));
         } else if (checkpoint != null) {
-            export.requester.sendMessage(new ExportReply(export.move, nodeId, checkpoint, isLinkable(export.move.shardId())));
+            export.requester.sendMessage(
+                    new ExportReply(export.move, nodeId, checkpoint, isLinkable(export.move.shardId())));
         } else if (source.hasStarted()) {
             export.requester.sendMessage(new ExportStart(export.move, nodeId));
         }

@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import org.jspecify.annotations.Nullable;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -19,6 +18,7 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The checkpoints that this member copies for moves into its group, on its primary's request. */
 public final class CheckpointImports {
@@ -91,13 +91,18 @@ public final class CheckpointImports {
         }
         return request.mayLink()
                 ? context.disk().startLink(request.checkpoint())
-                : context.space().startCopy(request.checkpoint(), request.bytesPerSecond(), previous != null && isResumable ? previous.copy : null);
+                : context.space()
+                        .startCopy(
+                                request.checkpoint(),
+                                request.bytesPerSecond(),
+                                previous != null && isResumable ? previous.copy : null);
     }
 
     private boolean needsResumption(Import running, CopyRequest request) {
         return switch (running.copy.getState()) {
             case RUNNING -> !running.checkpoint.equals(request.checkpoint()) || running.isLink != request.mayLink();
-            case COMPLETED -> running.checkpoint.sequence() < request.minSequence();
+            case COMPLETED ->
+                running.checkpoint.sequence() < request.minSequence() || (running.isLink && !request.mayLink());
             case FAILED ->
                 context.getNanoTime() - running.startNanos > RETRY_DELAY_NANOS
                         && running.reportedState == CopyState.FAILED;

@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.message.MoveMessage.LocalExport;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -10,6 +9,7 @@ import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.ExportStart;
+import io.shardgate.core.message.MoveMessage.LocalExport;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -95,7 +95,8 @@ final class CheckpointSelector {
                 checkpoint,
                 context.primary().pollSlowIntervalCount(),
                 offeredMinSequence,
-                isProvisional(backlogBytes), localExports.listExports());
+                isProvisional(backlogBytes),
+                localExports.listExports());
     }
 
     /** Requests a later checkpoint if the target has copied the current one, and a further round is worthwhile. */
@@ -113,7 +114,8 @@ final class CheckpointSelector {
     }
 
     private boolean isProvisional(long backlogBytes) {
-        return checkpoint != null && !localExports.isComplete()
+        return checkpoint != null
+                && !localExports.isComplete()
                 && context.data().state().getFormatLevel() >= FormatLevels.FILE_CATCH_UP
                 && rounds.isProvisional(
                         checkpoint.sequence(), checkpoint.byteCount(), backlogBytes, context.getNanoTime());

@@ -1,12 +1,12 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.message.MoveMessage.LocalExport;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.CopyState;
+import io.shardgate.core.message.MoveMessage.LocalExport;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -118,9 +118,12 @@ final class GroupCopy {
             CheckpointLocation linkable = localExport == null ? null : localExport.checkpoint();
             if (linkable != null && linkable.sequence() >= minSequence && !copy.hasFailedToLink(linkable)) {
                 copy.recordLinkRequest(linkable);
-                context.sendToMember(member, new CopyRequest(plan.getIdentity(), linkable, 0, mayInstall, minSequence, true));
+                context.sendToMember(
+                        member, new CopyRequest(plan.getIdentity(), linkable, 0, mayInstall, minSequence, true));
                 continue;
-            } else if (localExport != null && copy.isUnstarted() && nowNanos - offeredNanos < LOCAL_EXPORT_TIMEOUT_NANOS) {
+            } else if (localExport != null
+                    && copy.isUnstarted()
+                    && nowNanos - offeredNanos < LOCAL_EXPORT_TIMEOUT_NANOS) {
                 copy.postponeRequest(nowNanos);
                 continue;
             }
@@ -129,7 +132,8 @@ final class GroupCopy {
                     ? (long) (RELAY_RATE_FACTOR * getRateLimit())
                     : getRateLimit();
             context.sendToMember(
-                    member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence, false));
+                    member,
+                    new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence, false));
             if (copy.canRelay(origin, nowNanos)) {
                 senders.addFirst(new CheckpointLocation(
                         context.node().disk().getTransferAddress(member.address()),
@@ -142,7 +146,10 @@ final class GroupCopy {
     }
 
     private @Nullable LocalExport findLocalExport(Member member) {
-        return localExports.stream().filter(export -> export.targetNodeId().equals(member.nodeId())).findFirst().orElse(null);
+        return localExports.stream()
+                .filter(export -> export.targetNodeId().equals(member.nodeId()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the progress of the slowest member. */

@@ -42,13 +42,17 @@ final class LocalExports {
     void requestCheckpoints(long minSequence) {
         if (context.getNanoTime() - nextRequestNanos >= 0) {
             nextRequestNanos = context.getNanoTime() + REQUEST_INTERVAL_NANOS;
-            findSourcesByTargetId().values().forEach(member -> context.sendToMember(member, new ExportRequest(plan.getIdentity(), minSequence)));
+            findSourcesByTargetId()
+                    .values()
+                    .forEach(
+                            member -> context.sendToMember(member, new ExportRequest(plan.getIdentity(), minSequence)));
         }
     }
 
     void handleMessage(MoveMessage message) {
         switch (message) {
-            case ExportReply reply when reply.isLinkable() -> {
+            case ExportReply reply
+            when reply.isLinkable() -> {
                 unlinkableSourceIds.remove(reply.nodeId());
                 checkpointsBySourceId.put(reply.nodeId(), reply.checkpoint());
             }
@@ -61,13 +65,17 @@ final class LocalExports {
     List<LocalExport> listExports() {
         return findSourcesByTargetId().entrySet().stream()
                 .filter(pair -> !unlinkableSourceIds.contains(pair.getValue().nodeId()))
-                .map(pair -> new LocalExport(pair.getKey(), checkpointsBySourceId.get(pair.getValue().nodeId())))
+                .map(pair -> new LocalExport(
+                        pair.getKey(), checkpointsBySourceId.get(pair.getValue().nodeId())))
                 .toList();
     }
 
     /** Returns whether no target member has to copy a byte. */
     boolean isComplete() {
-        return listExports().stream().filter(export -> export.checkpoint() != null).count() == plan.target().listMembers().size();
+        return listExports().stream()
+                        .filter(export -> export.checkpoint() != null)
+                        .count()
+                == plan.target().listMembers().size();
     }
 
     private Map<String, Member> findSourcesByTargetId() {
