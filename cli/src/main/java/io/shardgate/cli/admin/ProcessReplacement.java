@@ -26,7 +26,9 @@ final class ProcessReplacement {
                 .map(NodeStatus::nodeId)
                 .filter(status.placement().spareIds()::contains)
                 .toList();
-        if (spareIds.size() < oldMembers.size()) {
+        if (spareIds.equals(List.of(newNodeId)) && oldMembers.getFirst().nodeId().equals(oldNodeId)) {
+            return Map.of(oldNodeId, newNodeId);
+        } else if (spareIds.size() < oldMembers.size()) {
             throw new CliException(oldNodeId + " has " + oldMembers.size() + " members in groups, but " + newNodeId
                     + " has only the spares " + spareIds
                     + "; raise its --members, or replace single members with those");
