@@ -26,7 +26,8 @@ final class ProcessReplacement {
                 .map(NodeStatus::nodeId)
                 .filter(status.placement().spareIds()::contains)
                 .toList();
-        if (spareIds.equals(List.of(newNodeId)) && oldMembers.getFirst().nodeId().equals(oldNodeId)) {
+        if (spareIds.equals(List.of(newNodeId))
+                && oldMembers.getFirst().nodeId().equals(oldNodeId)) {
             return Map.of(oldNodeId, newNodeId);
         } else if (spareIds.size() < oldMembers.size()) {
             throw new CliException(oldNodeId + " has " + oldMembers.size() + " members in groups, but " + newNodeId
