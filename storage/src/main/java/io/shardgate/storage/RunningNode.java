@@ -49,6 +49,7 @@ import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
+import io.shardgate.storage.move.MoveCompactions;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
 import io.shardgate.storage.recovery.ReceiptService;
@@ -223,6 +224,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case Ping ping -> requests.handlePing(sender, ping);
             case PingReply reply when reply.routerTimeMillis() != 0 -> requests.handleRouterTime(sender, reply);
             case PingReply reply -> timings.handlePingReply(sender, reply);
+            case BackupMessage.ScrubRequest(int shardId) -> scrubber.requestScrub(shardId);
             case BackupMessage request -> backup.handleMessage(sender, request, moves);
             case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case ReceiptMessage request -> receipts.handleMessage(sender, request);
@@ -400,6 +402,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
+        MoveCompactions.updateStores(context, data);
         data.replicas().startApply();
         data.compactor()
                 .compactLog(

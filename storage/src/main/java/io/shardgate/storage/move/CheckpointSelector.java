@@ -87,7 +87,7 @@ final class CheckpointSelector {
     }
 
     /** {@code backlogBytes} is the size of the shard's writes since the checkpoint. */
-    MoveOffer createOffer(long backlogBytes) {
+    MoveOffer createOffer(long backlogBytes, long minBytesPerSecond) {
         return new MoveOffer(
                 plan.getIdentity(),
                 plan,
@@ -96,6 +96,7 @@ final class CheckpointSelector {
                 context.primary().pollSlowIntervalCount(),
                 offeredMinSequence,
                 isProvisional(backlogBytes),
+                minBytesPerSecond,
                 localExports.listExports());
     }
 

@@ -43,6 +43,7 @@ final class GroupCopy {
     private final MoveContext context;
     private final MovePlan plan;
     private final RemoteGroup source;
+    private final long initialCommitNanos;
     private final CopyRateController sourceRate;
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
@@ -50,12 +51,14 @@ final class GroupCopy {
     private List<LocalExport> localExports = List.of();
     private long offeredNanos;
     private long minSequence;
+    private long minBytesPerSecond;
     private boolean isOfferProvisional;
 
     GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
         this.plan = plan;
         this.source = source;
+        this.initialCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.sourceRate = new CopyRateController(context.getNanoTime());
         this.targetRate = new CopyRateController(context.getNanoTime());
     }
@@ -63,6 +66,9 @@ final class GroupCopy {
     void handleOffer(MoveOffer offer) {
         sourceRate.updateRate(context.getNanoTime(), getCopiedBytes(), offer.slowIntervalCount());
         isOfferProvisional = offer.isProvisional();
+        boolean isTargetOverloaded = context.data().replicas().areStoresBehind()
+                || SourceLoad.isSlow(context.primary().getMedianCommitLatencyNanos(), initialCommitNanos);
+        minBytesPerSecond = isTargetOverloaded ? 0 : offer.minBytesPerSecond();
         boolean haveLocalExportsChanged = !offer.localExports().equals(localExports);
         localExports = offer.localExports();
         if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
@@ -206,7 +212,7 @@ final class GroupCopy {
 
     private long getRateLimit() {
         return plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE
-                ? Math.min(sourceRate.getBytesPerSecond(), targetRate.getBytesPerSecond())
+                ? Math.max(minBytesPerSecond, Math.min(sourceRate.getBytesPerSecond(), targetRate.getBytesPerSecond()))
                 : plan.copyBytesPerSecond();
     }
 
