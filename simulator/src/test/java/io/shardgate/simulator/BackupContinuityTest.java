@@ -290,7 +290,10 @@ class BackupContinuityTest {
         Fault loss = scenario.network.dropMessages(
                 Scenario.hasType(CutReply.class).and(Scenario.hasSender(primary).negate()));
         startBackup(3_600_000);
-        scenario.runForMillis(5_000);
+        // A round ends only after all of its attempts at a consistent cut.
+        scenario.runForMillis(30_000);
+        assertThat(backup.archive.listPoints()).isEmpty();
+        assertThat(backup.fetchStatus().problem()).isEqualTo("only one member has answered");
         cluster.getArchive().setFailureProbability(1);
         StorageHost spare = cluster.addStorageHost(0);
         spare.startProcess();
