@@ -75,6 +75,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [When a member may delete a store that it no longer uses](unused-stores.md)
 - [A move on a busy host: an eighth of the cores](background-affinity.md)
 - [A faster copy, further rounds, and a deadline](copy-rounds.md)
+- [Warming a move's target up](target-warm-up.md)
 
 ## Growth and placement
 
@@ -140,6 +141,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Data larger than memory](cold-data.md)
 - [The CPU time of real players](cold-player-cpu.md)
 - [What a cache miss costs](cache-misses.md)
+- [What a write costs the event loop](request-path.md)
 - [Active players that do not fit in the record cache](cache-thrashing.md)
 - [Admission control](overload.md)
 - [Lag spike and overload](lag-spike.md)

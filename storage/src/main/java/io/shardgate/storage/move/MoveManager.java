@@ -12,6 +12,7 @@ import io.shardgate.core.message.MoveMessage.ExportStart;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
@@ -180,6 +181,7 @@ public final class MoveManager implements ShardAccess {
         } else if (incoming != null && incoming.isNamedBy(message)) {
             switch (message) {
                 case ChangeBatch batch -> incoming.handleChanges(sender, batch);
+                case RequestSamples samples -> incoming.handleSamples(samples);
                 case MoveOffer offer -> incoming.handleOffer(sender, offer);
                 case CopyReply reply -> incoming.handleCopyReply(reply);
                 case HandoffNotice notice -> incoming.handleHandoff(notice);
