@@ -12,20 +12,29 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.disk.store.Checkpoints;
+import io.shardgate.disk.store.Checkpoints.ServedCheckpoint;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves this node's checkpoints, and receives and relays those of others, on an event loop that does nothing else. */
 public final class TransferService implements StateMachine {
     private static final long CHECK_INTERVAL_NANOS = ChunkFetcher.STALL_TIMEOUT_NANOS / 10;
 
+    /** No later copy adopts such a directory, because it would write to the files of another store. */
+    private static final String LINK_PREFIX = "link-";
+
     private final Environment environment;
     private final Executor executor;
     private final TransferFiles storage;
     private final CheckpointServer server;
+    private final LongConsumer linkedBytesCounter;
     private final AtomicLong lastCopyId = new AtomicLong();
     private final Map<Long, CopyReceiver> receiversById = new HashMap<>();
 
@@ -34,6 +43,11 @@ public final class TransferService implements StateMachine {
         this.environment = environment;
         this.executor = executor;
         this.storage = storage;
+        linkedBytesCounter = environment
+                .getMetrics()
+                .createCounter(
+                        "shardgate_linked_bytes_total",
+                        "Checkpoint bytes that moves have linked instead of copying them");
         server = new CheckpointServer(environment, storage.checkpoints(), receiversById.values());
     }
 
@@ -52,6 +66,36 @@ public final class TransferService implements StateMachine {
             receiver.startCopy();
             checkCopy(copy, receiver);
         });
+        return copy;
+    }
+
+    /** Starts to link a checkpoint of {@code source}, which is null unless its member is in this process. Callable from any thread. */
+    public IncomingCopy startLink(CheckpointLocation location, @Nullable Checkpoints source) {
+        long copyId = lastCopyId.incrementAndGet();
+        Path directory = storage.temporaryDirectory().resolve(LINK_PREFIX + copyId);
+        IncomingCopy copy = new IncomingCopy(this, copyId, location, new CopyWriter(directory, storage));
+        executor.execute(() -> environment.runBlocking(
+                WorkerLane.LOG,
+                () -> linkFiles(copy, source, directory),
+                _ -> linkedBytesCounter.accept(copy.getCopiedBytes())));
+        return copy;
+    }
+
+    private IncomingCopy linkFiles(IncomingCopy copy, @Nullable Checkpoints source, Path directory) {
+        String checkpointId = copy.getLocation().checkpointId();
+        ServedCheckpoint checkpoint = source == null ? null : source.findCheckpoint(checkpointId);
+        if (source == null || checkpoint == null) {
+            copy.markFailed("no member of this process serves it");
+            return copy;
+        }
+        try {
+            storage.descriptorBudget().admitCopy(copy, checkpoint.files().size());
+            source.cloneCheckpoint(checkpointId, directory);
+            copy.setCopiedBytes(copy.getLocation().byteCount());
+            copy.markCompleted();
+        } catch (IOException e) {
+            copy.markFailed("cannot link its files: " + e);
+        }
         return copy;
     }
 
