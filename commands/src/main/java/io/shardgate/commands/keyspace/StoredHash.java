@@ -8,10 +8,11 @@ import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.Limits;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -141,22 +142,14 @@ public final class StoredHash {
         }
     }
 
-    /** Returns records whose bodies together are the pairs of {@code HGETALL}, or null if the hash has other rows too. */
-    public @Nullable List<FieldRecord> listPlainRecords() {
+    /** Visits all fields in order: as records whose bodies are their pairs of {@code HGETALL}, or else singly. */
+    public void visitPairs(Consumer<FieldRecord> recordVisitor, BiConsumer<byte[], ByteBuffer> fieldVisitor) {
         if (pagedFields == null) {
-            return List.of(entry.headRecord());
-        } else if (!pagedFields.hasOnlyPlainPages()) {
-            return null;
+            recordVisitor.accept(entry.headRecord());
+        } else {
+            checkListable();
+            pagedFields.visitPairs(recordVisitor, fieldVisitor);
         }
-        checkListable();
-        List<FieldRecord> pages = new ArrayList<>();
-        long[] replyBytes = {0};
-        pagedFields.visitPages(page -> {
-            replyBytes[0] += page.getBodyBytes();
-            budget.checkReplySize(replyBytes[0]);
-            pages.add(page);
-        });
-        return pages;
     }
 
     /** Visits each name with its value, which is read only on demand. */
