@@ -116,6 +116,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 
 - [Log format](log-format.md)
 - [Pipelined commits, and a lazy third copy by default](commit-pipeline.md)
+- [Rare code on the event loop](tick-slices.md)
 - [Log retention and restart time](log-retention.md)
 - [Memory of a restart](log-recovery-memory.md)
 - [Shard stores and checkpoint transfer](shard-stores.md)
@@ -141,6 +142,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Data larger than memory](cold-data.md)
 - [The CPU time of real players](cold-player-cpu.md)
 - [What a cache miss costs](cache-misses.md)
+- [A write to a large hash that reads no page](page-directory.md)
 - [What a write costs the event loop](request-path.md)
 - [Active players that do not fit in the record cache](cache-thrashing.md)
 - [Admission control](overload.md)

@@ -104,3 +104,16 @@ A C program with an epoll loop made one durable write of 4 KiB every 0.7 ms; thr
 
 io_uring removes no hand-off: a kernel worker takes the log thread's part, because the flush after a direct write needs a thread. The total CPU time and the latency are equal, and the loop's own
 share doubles, so it was not built. It would only move CPU time out of the process's account. Both may win on a device with FUA, which this one lacks.
+
+## Zero-filling
+
+Files are reused only once the log discards, so a young log, and one that a move pins, wrote each byte twice. A Python loop of 300 direct writes with `fdatasync`, twice, on ext4 without a journal:
+
+| Segment of 16 MiB | Preparation | p50 of 4 KiB, µs | Of 36 KiB |
+|---|---|---|---|
+| Zero-filled | 19 to 26 ms | 187, 174 | 192, 159 |
+| `fallocate` | 1 ms | 268, 281 | 306, 269 |
+| `FALLOC_FL_WRITE_ZEROES` | The device does not support it | | |
+
+Zeros therefore stay for small writes, where 0.1 ms of each sync matters and the traffic does not. Above 16 MiB/s of appends, a new segment is only allocated, which halves the log's traffic where the disk's
+bandwidth is the limit. With a file system journal each such sync costs more than here; that was not measured.

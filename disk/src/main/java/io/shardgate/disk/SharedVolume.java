@@ -2,11 +2,14 @@ package io.shardgate.disk;
 
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.disk.store.StoreEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What the {@link FileDisk}s of a process share: the reserve, the measurements of space and descriptors, and RocksDB's memory and threads. */
 public final class SharedVolume implements AutoCloseable {
@@ -15,6 +18,7 @@ public final class SharedVolume implements AutoCloseable {
     final SpaceReserve reserve;
     final StoreEngine engine;
     final CapacityMonitor capacity;
+    final Map<String, Checkpoints> checkpointsByNodeId = new ConcurrentHashMap<>();
     private final Path directory;
 
     private SharedVolume(Path directory, long memoryBytes, int memberCount) throws IOException {

@@ -12,6 +12,7 @@ import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.fault.FaultInjector;
 import io.shardgate.simulator.fault.RandomBackup;
@@ -129,6 +130,9 @@ public final class Simulation {
         cluster.setRecordLifetime(random.chooseElement(List.of(RecordLifetime.values())));
         if (random.nextBoolean(0.4)) {
             cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
+        }
+        if (random.nextBoolean(0.25)) {
+            cluster.listStorageHosts().forEach(StorageHost::enableYielding);
         }
         if (features.hasThirdCopyBatching()) {
             long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;

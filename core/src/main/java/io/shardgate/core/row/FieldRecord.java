@@ -73,6 +73,16 @@ public record FieldRecord(ByteBuffer bytes) {
         return entry == NOT_FOUND ? null : Field.decodeEntry(bytes, (int) entry);
     }
 
+    public boolean hasReferences() {
+        for (int index = 0, offset = getBodyStart(); index < getFieldCount(); offset += getEntryBytes(index++)) {
+            if (bytes.get(offset + Field.getStringBytes(Field.decodeLength(bytes, offset)))
+                    == Field.Kind.REFERENCE.code) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public List<Field> listFields() {
         return Field.decodeEntries(bytes, getBodyStart(), getBodyEnd());
     }
@@ -110,9 +120,7 @@ public record FieldRecord(ByteBuffer bytes) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
             if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
-                bytes.putInt(
-                        DELTA_BYTES_OFFSET,
-                        bytes.getInt(DELTA_BYTES_OFFSET) + FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
+                addDeltaBytes(FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
             }
             int headerBytes = fragment.headerEnd() - fragment.headerStart();
             replaceBytes(HEADER_OFFSET, getBodyStart() - HEADER_OFFSET, fragments, fragment.headerStart(), headerBytes);
@@ -145,6 +153,10 @@ public record FieldRecord(ByteBuffer bytes) {
                 addEntries(source, addedOffset, offset);
                 addedOffset = offset + entryBytes;
             }
+            if (entry != NOT_FOUND && source[valueOffset] != Field.Kind.SPLICE.code) {
+                // A small entry that replaces a large one leaves more garbage than its own size.
+                addDeltaBytes(Math.max(0, getEntryBytes(index) - entryBytes));
+            }
             if (entry != NOT_FOUND && isDeletion) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, 0);
                 removeDirectoryEntry(index);
@@ -160,6 +172,10 @@ public record FieldRecord(ByteBuffer bytes) {
             offset += entryBytes;
         }
         addEntries(source, addedOffset, endOffset);
+    }
+
+    private void addDeltaBytes(int byteCount) {
+        bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + byteCount);
     }
 
     /** Changes the value at {@code valueOffset} by the {@link Field.Kind#SPLICE} in {@code source}, and returns its encoded size. */

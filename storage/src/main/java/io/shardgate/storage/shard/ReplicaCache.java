@@ -10,6 +10,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
+import io.shardgate.storage.cache.PreloadScope;
 import io.shardgate.storage.cache.RecordCache;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -225,7 +226,7 @@ final class ReplicaCache {
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
             cache.removeRecord(replicaId, key, next.keyHash);
-        } else if (key[0] == RowTables.PAGES
+        } else if (PreloadScope.classifyRow(key) == PreloadScope.PAGES
                 && !cache.getPolicy().shouldCacheWrittenPage(replicaId, RowTables.getTagPrefix(key))) {
             cache.removeRecord(replicaId, key, next.keyHash);
         } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES && key[0] != RowTables.RECEIPTS) {
