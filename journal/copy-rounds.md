@@ -52,6 +52,8 @@ The guess that the load limit alone caused the aborts was thus wrong. In the las
 Compactions of the source's store are wasted if the move completes, and their output enlarges each round. `CompactionDeferral` therefore stops them on both groups, until level 0 has 12 files. The target then
 compacts those files once, when the source's three members have stopped writing. The backlog and the write delay start 8 files later until it has.
 
+**Its gain is unmeasured.** The only run with it had 500 writes/s on four shared cores: two moves completed with one further round each, and the history was correct. The table above also preceded the restored read-back.
+
 ## Every move ends
 
 | Option | Verdict |
@@ -61,3 +63,9 @@ compacts those files once, when the source's three members have stopped writing.
 | **30 s, and a pinned log of four times its size at the end of the copy** | Chosen. It bounds the disk space directly, and the time under any steady load. Without writes, the backlog can only shrink |
 
 The wait for the target's preload ends after 5 s.
+
+## Left open
+
+- A rebuild of 1 GB beside 12,800 operations/s copied 146, 209 and 310 MB in its three full seconds, without the read-back. It ended while its rate was still rising from 150 MB/s, so 400 MB/s is not shown.
+- The other shards' write p99 was 2.1 to 3.2 times its value before a move, with small and with active real players. The baseline window lasted only 1 s.
+- A move of 23 GB in 30 s needs over 700 MB/s of writes on one disk, or 180 MB/s in the copy alone on each of three. It was not run.
