@@ -70,6 +70,21 @@ In that run the generator's only I/O thread was saturated too. For the libraries
 | Which calls after a burst? | First attempts, known by the time of their ID or by a table of recently held IDs | One stack. Measured in `ResendingClientTest` with permanent IDs and a table of only the IDs still held: 44% of the writes that began 2 s after the burst ended in time, against all |
 | Other shards of the group | A shard with less than half of an equal share passes | A limit for each shard: their sum would be the group's queue |
 
+Three alternating runs on a 32-core machine with a noisy host compared fc581edc with the change. The storage nodes shared one core, two routers had three, and the generator six. The load had uncached players of
+100 KB, two thirds writes, a burst of 5 s and an operation timeout of 2 s. Every history was verified. The measured capacity varied fivefold, and was mostly too low because the compilers were still working, so the percentages overstate the goodput.
+
+| Before; after | `plain` | Java client | `resp`, whose path did not change |
+|---|---|---|---|
+| Lowest goodput, % | 99, 136, 97; **56**, 150, 116 | 205, 163, 123; 112, 203, 182 | 50, 131, 107; 20, 120, 50 |
+| Operations/s in the burst | 4,228, 1,581, 2,797; 5,115, 3,240, 3,822 | 6,495, 1,973, 4,268; 6,225, 2,646, 3,759 | 2,200, 1,323, 2,477; 2,455, 2,323, 2,037 |
+| Writes that succeeded | 4,619, 3,780, 2,975; 9,717, 8,047, 7,683 | 18,359, 4,935, 7,890; 8,387, 8,076, 9,970 | |
+| Their median, ms | 1,596, 1,153, 1,353; 198, 221, 166 | 420, 458, 770; 161, 186, 151 | |
+| Median read, ms | 138, 146, 132; **547**, 102, **204** | 5, 55, 30; 21, 7, 9 | |
+| Failures from 2 s after the burst | 80, 0, 58; 0, 0, 0 | 4, 0, 0; 0, 0, 0 | 0, 0, 0; 5,703, 0, 42 |
+
+So a plain client's writes gain, and its reads can lose. The Java client gains latency, and no goodput. **The run with 56% had 521,000 retries of refusals**, against 10,000 before. The likely cause is that the held calls exceeded
+8 MiB, so they were refused early, and the client retried each without a budget. A smaller record for a held resend would raise that bound. The total collapse of the three shared cores did not occur here with either commit.
+
 **Not covered.** The limit needs a busy event loop. If only the disk or the workers are saturated, the node's `WorkerQueues` shed the excess. A limit in the router would there
 also hold the calls for cached players, which the node can still answer. A client that resends only reads gives no evidence. Ordered commands are bounded by their connections, and their backlog is in the client's pool.
 
@@ -87,3 +102,5 @@ A node keeps 32 waiters for a lock, and a router resent each refused one at leas
 
 In `ContendedParticipantTest`, 16 concurrent clients complete 474 simulated trades/s. Three times that load completes 475, or 472 with a resend every 200 ms, with one prepare command for each.
 With more than 16 router loops on one key, the node refuses some again, but their number no longer grows with the backlog.
+On three heavily shared cores, 1,000 offered trades/s completed about 110/s, and 16 concurrent clients 95/s before and 310/s after. The nodes refused 31 prepare commands in all, but the ratio to the capacity is unknown.
+That run preceded a cheaper check of the waiting trades.

@@ -97,3 +97,20 @@ So a loop also holds nothing while over eight requests arrive in each iteration.
 
 At 6,400 operations/s, ticks took 291 and 275 µs against 299 without, for about 1 ms more. In a profile of that load, storage nodes' ticks took
 2.3% of all CPU time, including 0.9% in `LostCpuMeter`, and the coordinators' queries of each other about 3%. Neither was changed.
+
+## Holding only writes
+
+Half of a read's latency is the tick. Commit 2ee52bfa3 sends reads at once, and holds only writes, so that they still share a commit. It is in the history, and not in use.
+
+One warm cluster at 6,400 operations/s changed between the variants every 2 s, three times each, on a 32-core machine with a noisy host. Figures are medians of the routers and storage nodes, without their compilers.
+A further connection measured the latency.
+
+| Variant | One router, Java client: µs per operation | Read; write p50, ms | Three routers, `plain`: µs | Read; write p50, ms |
+|---|---|---|---|---|
+| Ticks of 1.4 ms | 157 | 1.69; 2.63 | 401 | 1.58; 2.83 |
+| None | 228 | 0.81; 1.71 | 448 | 1.02; 2.08 |
+| Only writes, 1.4 ms | 207 | 0.86; 2.80 | 443 | 1.04; 3.03 |
+| Only writes, 2 ms | 212 | 0.83; 3.02 | 439 | 1.07; 3.52 |
+
+The wrong guess was that shared commits are most of the tick's gain. The reads' wake-ups are: holding only writes costs 10 to 32% more CPU time, and saves little against `--batch-interval 0s`. On three
+overloaded cores all variants cost the same, because a thread that waits for a core batches by itself. So the tick stays. At this rate, a read that does not wait has its own three wake-ups, and only fewer hops remove those.
