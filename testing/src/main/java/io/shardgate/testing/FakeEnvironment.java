@@ -36,7 +36,6 @@ public final class FakeEnvironment implements Environment, Metrics {
     private final RandomGenerator random;
     private Location location = Location.UNKNOWN;
 
-    private long requestBatchNumber;
     private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
     private long lastTimerId;
     private boolean arePeersWritable = true;
@@ -75,10 +74,6 @@ public final class FakeEnvironment implements Environment, Metrics {
 
     public void setLocation(Location location) {
         this.location = location;
-    }
-
-    public void setRequestBatchNumber(long requestBatchNumber) {
-        this.requestBatchNumber = requestBatchNumber;
     }
 
     public void setPeersWritable(boolean isWritable) {
@@ -148,11 +143,6 @@ public final class FakeEnvironment implements Environment, Metrics {
                 throw new AssertionError("a task of lane=" + lane + " failed", e);
             }
         });
-    }
-
-    @Override
-    public long getRequestBatchNumber() {
-        return requestBatchNumber;
     }
 
     @Override

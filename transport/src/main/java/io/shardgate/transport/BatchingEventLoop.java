@@ -6,7 +6,6 @@ import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -80,9 +79,6 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
     protected int runIo() {
         long startNanos = System.nanoTime();
         iterationStartNanos = startNanos;
-        if (requestBatcher.canSkipPolling() && ioContext.canBlock()) {
-            LockSupport.parkNanos(delayNanos(startNanos));
-        }
         int eventCount = ioHandler().run(ioContext);
         long endNanos = System.nanoTime();
         windowIdleNanos += endNanos - startNanos;

@@ -57,7 +57,7 @@ final class BatchingPolicy {
         return intervalNanos > 0 && !isSuspended;
     }
 
-    /** Suspends batching for all shards, because a batching loop does not even read its sockets until the next tick. */
+    /** Suspends batching for all shards, whose writes share their connections with those of the moving one. */
     void recordMovingShard() {
         isSuspended = true;
         lastMoveMillis = lastRequestMillis;

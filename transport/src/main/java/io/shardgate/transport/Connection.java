@@ -171,22 +171,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             closeConnection(new CorruptedFrameException(message.getClass().getSimpleName() + " of payloadBytes="
                     + payloadBytes + " exceeds " + MessageFrames.MAXIMUM_PAYLOAD_BYTES));
         } else if (role != null) {
-            if (message instanceof DataRequest request) {
-                holdRequest(request);
-            }
-            if (!(message instanceof DataRequest) || payloadBytes > MAX_HELD_REQUEST_BYTES) {
+            if (!(message instanceof DataRequest request && tryHoldRequest(request, payloadBytes))) {
                 scheduleFlush();
             }
             writeFullOutput();
         }
     }
 
-    private void holdRequest(DataRequest request) {
-        eventLoop.getRequestBatcher().countRequest(request.requestId() != null);
+    /** Counts {@code request}, and returns whether it is a small write that the {@link RequestBatcher} will release. */
+    private boolean tryHoldRequest(DataRequest request, long payloadBytes) {
+        boolean isWrite = request.requestId() != null;
+        eventLoop.getRequestBatcher().countRequest(isWrite);
+        if (!isWrite || payloadBytes > MAX_HELD_REQUEST_BYTES) {
+            return false;
+        }
         if (!hasHeldRequests) {
             hasHeldRequests = true;
             eventLoop.getRequestBatcher().addConnection(this);
         }
+        return true;
     }
 
     void releaseRequests() {

@@ -430,11 +430,6 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         return metrics;
     }
 
-    @Override
-    public long getRequestBatchNumber() {
-        return eventLoop.getRequestBatcher().openBatch();
-    }
-
     BatchingEventLoop getBatchingEventLoop() {
         return eventLoop;
     }

@@ -43,7 +43,7 @@ class RequestBatcherTest {
             long firstCallId,
             int heldRoundCount,
             CompletableFuture<Long> totalCount) {
-        int remainingCount = heldRoundCount - (environment.getRequestBatchNumber() == 0 ? 0 : 1);
+        int remainingCount = heldRoundCount - (environment.getBatchingEventLoop().getRequestBatcher().isBatching() ? 1 : 0);
         long nextCallId = firstCallId + REQUESTS_PER_ROUND;
         for (long callId = firstCallId; callId < nextCallId; callId++) {
             environment.getPeer(TestNode.NODE_ID, address).sendMessage(createRequest(callId, 1));

@@ -77,13 +77,6 @@ public interface Environment {
 
     Metrics getMetrics();
 
-    /**
-     * Returns the number of the batch in which a request that is sent now will leave, or 0 if it leaves at once. Routers with
-     * equal clocks use the same consecutive numbers.
-     */
-    default long getRequestBatchNumber() {
-        return 0;
-    }
 
     /** Returns off-heap memory for a large cache, which is freed once it is unreachable. It blocks, and any thread may call it. */
     default ByteBuffer allocateCacheMemory(int byteCount) {
