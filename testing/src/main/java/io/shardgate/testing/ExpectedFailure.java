@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of an entry of the README's known issues. The test runs, and passes only if it throws with a message that
+ * Marks the test of an entry of the known issues. The test runs, and passes only if it throws with a message that
  * contains {@link #value}.
  */
 @Target(ElementType.METHOD)

@@ -33,6 +33,6 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError("the test passed; remove its @ExpectedFailure and its line in the README");
+        throw new AssertionError("the test passed; remove its @ExpectedFailure and its line in the known issues");
     }
 }
