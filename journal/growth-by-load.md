@@ -54,3 +54,17 @@ The last value was chosen by these tests. A load that settles below 1.2 times th
 
 Seven seeds for each of the test's three clusters later ended with means between 1.01 and 1.14, and no sample above 1.20. One had 16 shards in three groups, one more than the test allows.
 The test now also bounds each sample by 1.25, and runs two further seeds and clusters against the documented 1.2.
+
+## Which shard to split
+
+`LoadSplitTest` with three groups failed for 3 of 12 seeds, and for its own seed after unrelated changes of timing. Three groups need a part of 1/32 to get below a ratio of 1.1, and the planner always split
+a group's most loaded shard, so it divided all large ones before any part was that small.
+
+| Variant, from 6 shards | Shards at the end | Seeds that fail |
+|---|---|---|
+| The most loaded shard | 11 to 17 | 3 of 12 |
+| No split while a shard of the group may not move yet | 10 to 18 | 3 of 6 |
+| A longer first measurement of each child | 12 to 17 | 8 of 12 |
+| The least loaded shard with at least half of the gap to the least loaded group; chosen | 11 to 14 | 0 of 12 |
+
+The first and third rows shared reads between both followers, so their concentration on one was not the cause.

@@ -26,6 +26,9 @@ record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
 
     private static final int HOT_SLOT_LEVEL_COUNT = 3;
 
+    /** Half of a shard with the whole gap's load closes the gap, and half of one with this share halves it. */
+    private static final double MIN_SHARE_OF_GAP = 0.5;
+
     record PlannedSplit(Shard shard, String reason) {}
 
     /** Plans at most one split in each group. */
@@ -54,13 +57,26 @@ record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
     Stream<PlannedSplit> planSplitsForLoad() {
         return model.sortGroups(group -> -group.load).stream()
                 .filter(group -> new LoadPlanner(model).isOverloaded(group, LoadPlanner.STOP_RATIO))
-                .flatMap(group -> group.shards.stream().max(Comparator.comparingDouble(ShardEstimate::load)).stream())
+                .flatMap(group -> findShardToSpread(group).stream())
                 .filter(shard -> shard.load() > (LoadPlanner.STOP_RATIO - 1) * model.meanLoad
                         && (shard.isMovable() || shard.load() > LoadPlanner.STOP_RATIO * model.meanLoad)
                         && !hasHotSlot(shard))
                 .map(shard -> new PlannedSplit(
                         state.getShard(shard.shardId()),
                         "no move can spread its " + Math.round(shard.load()) + " operations/s"));
+    }
+
+    /**
+     * Returns the least loaded shard whose half would narrow the gap to the least loaded group enough, or else the most
+     * loaded one. Always splitting the latter would divide all large shards before any part is small enough to move.
+     */
+    private Optional<ShardEstimate> findShardToSpread(GroupEstimate group) {
+        double gap = group.load - model.sortGroups(other -> other.load).getFirst().load;
+        double minLoad = Math.max(MIN_SHARE_OF_GAP * gap, (LoadPlanner.STOP_RATIO - 1) * model.meanLoad);
+        return group.shards.stream()
+                .filter(shard -> shard.load() > minLoad && shard.isMovable() && !hasHotSlot(shard))
+                .min(Comparator.comparingDouble(ShardEstimate::load))
+                .or(() -> group.shards.stream().max(Comparator.comparingDouble(ShardEstimate::load)));
     }
 
     private Optional<Shard> findLargestShard(GroupEstimate group, Predicate<Shard> filter) {
