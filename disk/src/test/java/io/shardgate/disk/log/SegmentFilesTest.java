@@ -34,15 +34,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The names, the spare and the size limit of segment files. */
 class SegmentFilesTest extends LogTestBase {
     @ParameterizedTest
-    @CsvSource({"10, 80, 100", "100, 160, 180"})
-    void zerosPrecedeOnlySlowAppends(long batchMillis, long minWrittenMegabytes, long maxWrittenMegabytes)
-            throws IOException {
+    @CsvSource({"10, 2", "100, 6"})
+    void zerosPrecedeOnlySlowAppends(long batchMillis, int expectedFilledCount) throws IOException {
         AtomicLong nanoTime = new AtomicLong();
-        AtomicLong writtenBytes = new AtomicLong();
+        AtomicLong zeroBytes = new AtomicLong();
         SegmentIo io = new SegmentIo(false) {
             @Override
             void writeBlocks(FileChannel channel, ByteBuffer blocks, long offset) throws IOException {
-                writtenBytes.addAndGet(blocks.remaining());
+                zeroBytes.addAndGet(blocks.equals(ByteBuffer.allocate(blocks.remaining())) ? blocks.remaining() : 0);
                 super.writeBlocks(channel, blocks, offset);
             }
 
@@ -57,18 +56,24 @@ class SegmentFilesTest extends LogTestBase {
         SegmentSizes sizes = new SegmentSizes(4 << 20, 4 << 20);
         SegmentedLog log = fixture.openLog(io, sizes);
         List<LogEntry> batch = createEntries(1, 1, 1_000_000);
-        for (int batchCount = 1; batchCount <= 80; batchCount++) {
-            nanoTime.addAndGet(Duration.ofMillis(batchMillis).toNanos());
-            log.appendEntries(batch);
-            int segmentCount = (batchCount + 2) / 4 + 1;
-            await().pollDelay(Duration.ZERO)
-                    .pollInterval(Duration.ofMillis(1))
-                    .until(() -> fixture.listSegments().size() >= segmentCount);
-        }
+        await().pollInSameThread()
+                .pollInterval(Duration.ofMillis(50))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> {
+                    boolean hasAllSegments = fixture.listSegments().size() >= 6;
+                    if (!hasAllSegments) {
+                        nanoTime.addAndGet(Duration.ofMillis(batchMillis).toNanos());
+                        log.appendEntries(batch);
+                    }
+                    return hasAllSegments;
+                });
+        int entryCount = (int) log.getLastIndex();
+        fixture.closeLog();
 
-        assertThat(writtenBytes.get() / 1_000_000).isBetween(minWrittenMegabytes, maxWrittenMegabytes);
+        // The rate is unknown until the first segment is full, when the second one is ready.
+        assertThat(zeroBytes.get() / sizes.maxBytes()).isEqualTo(expectedFilledCount);
         assertThat(readDigests(fixture.openLog(io, sizes)))
-                .hasSize(80)
+                .hasSize(entryCount)
                 .containsOnly(computeDigests(batch).getFirst());
     }
 
