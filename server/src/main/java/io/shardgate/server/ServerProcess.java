@@ -69,7 +69,7 @@ public abstract class ServerProcess implements AutoCloseable {
         return failure;
     }
 
-    /** Starts the process, or releases what it opened and throws. */
+    /** Starts the process, or releases what it opened and throws, unless a pending {@link #discardCluster} starts it again. */
     final synchronized void startProcess() {
         // Runs beside the loading of the native libraries and the opening of the files.
         CompletableFuture<Void> codecWarmUp = CompletableFuture.runAsync(
@@ -95,8 +95,14 @@ public abstract class ServerProcess implements AutoCloseable {
                 closeResources();
             } catch (RuntimeException closeFailure) {
                 e.addSuppressed(closeFailure);
+                throw e;
             }
-            throw e;
+            if (!isDiscardingCluster.get()) {
+                throw e;
+            }
+            // A member that learns of a restore stops its event loop, which fails the rest of its start.
+            LOGGER.debug("The pending discardCluster repeats this start", e);
+            return;
         }
         LOGGER.info(
                 "Node {} listens on {}, HTTP on {}{}",

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -150,6 +151,20 @@ class SharedProcessFaultTest {
 
                 checkKeys(copy);
             }
+        }
+    }
+
+    /** Each member learns of the restore by itself, possibly while the process restarts for another member. */
+    @Test
+    void archiveIsRestoredIntoProcessesWithSeveralMembers(@TempDir Path archiveDirectory) {
+        String url = "file://" + archiveDirectory;
+        try (ClusterFixture original = ClusterFixture.startCluster(1, 1, 2)) {
+            writeKeys(original);
+            original.runCommand("backup", "start", "--to", url).assertSuccess();
+        }
+        try (ClusterFixture restored = ClusterFixture.startCluster(1, 1, 4, "--members=4")) {
+            restored.runCommand("backup", "restore", "--from", url).assertSuccess();
+            checkKeys(restored);
         }
     }
 
