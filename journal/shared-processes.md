@@ -33,6 +33,7 @@ released it, and a holder evicts by its ordinary policy, 512 KiB of the ring eac
 - POSIX releases a process's lock when any descriptor of the file closes. A starting member reads the other continuity records, which would have unlocked those of its siblings.
 - The advice to empty a removed member's directory would have deleted the other members too, on all three machines. It now names the subdirectory.
 - Release 0.4.0 runs only the first member of a directory, so the others join no group below format level 6.
+- Each member learns of a restore by itself. One that did so while the process restarted for another failed that start, and the process exited.
 - With one process down, ten of its members counted as a mass outage, and no spare replaced them.
 
 ## Local moves
@@ -48,3 +49,23 @@ member skips what it has. So the source primary asks every member that has a tar
 | How do linked stores vote in that scrub? | As copies of different checkpoints, so a difference becomes a dispute | As independent stores. Their sources may be unconfirmed copies of one wrong store. |
 | Can a copy resume a link? | No, and no restart adopts its directory. A copy writes to its files, which would be those of another store. | |
 | A checkpoint is deleted while it is linked | The link fails unless the checkpoint is still served after the last file, because the deletion truncates a file that has one link | |
+
+## Measurements
+
+One idle 32-core machine with one disk ran all three storage processes, two routers and the generator:
+`cluster up --groups 1 --members M --routers 2 --shards 8`, then `bench --write-share 1 --players 20000 --zipf 0.2 --warm-up 12s --duration 5s --no-verify`
+with `--concurrency` 1,024 for each member. The runs alternated.
+
+| | 1 member | 4 members |
+|---|---|---|
+| Writes/s | 47,200; 51,300; 51,800 | 125,700; 125,100; 134,500 |
+| Cores of the three storage processes; routers; generator | 3.7; 0.9; 0.7 | 11.1; 2.9; 2.5 |
+| Writes per server core-second | 9,500 to 10,900 | 8,700 to 9,400 |
+| Slowest write of the closed loop, ms | 72 to 109 | 1,168 to 1,563 |
+
+That is 2.45 times, and the aim was 3. The storage processes took 3.0 times the CPU time, so their loops were not all busy, and each write cost about a fifth more.
+The cause was not traced. The candidates are twelve logs and their flushes on one disk, the shared rate limit of flushes and compactions, which starts at that of one member,
+and the host, which withheld 12 to 17 CPU seconds from each of those runs. The stalls of over a second point to one of the first two.
+The slowest write of a move with several members, and the duration of a large local move, are not measured.
+
+An empty member costs about 5 ms of CPU time a second, 3 MB, 6 threads and 21 descriptors: one idle process had 8 members and another 1, on a busy machine, 15 s after the start.
