@@ -91,7 +91,9 @@ class CoordinatorFaultTest {
 
             cluster.stopNode("router", "TERM");
             JsonNode status = cluster.getStatus();
-            assertThat(status.get("routers").toString()).isEqualTo("[{\"id\":\"router\",\"running\":false}]");
+            String version = status.at("/coordinators/0/version").asString();
+            assertThat(status.get("routers").toString())
+                    .isEqualTo("[{\"id\":\"router\",\"running\":false,\"version\":\"" + version + "\"}]");
             assertThat(status.get("problems").toString()).doesNotContain("router");
 
             cluster.stopNode("n0", "KILL");
