@@ -134,10 +134,8 @@ public final class Simulation {
         if (random.nextBoolean(0.25)) {
             cluster.listStorageHosts().forEach(StorageHost::enableYielding);
         }
-        if (features.hasThirdCopyBatching()) {
-            long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;
-            cluster.listStorageHosts().forEach(host -> host.setThirdCopyIntervalNanos(intervalNanos));
-        }
+        long intervalNanos = features.hasThirdCopyBatching() ? random.nextLogUniform(1, 30) * 1_000_000 : 0;
+        cluster.listStorageHosts().forEach(host -> host.setThirdCopyIntervalNanos(intervalNanos));
         if (random.nextBoolean(0.14)) {
             cluster.getRouters().getFirst().preferPrimaryReads();
         }

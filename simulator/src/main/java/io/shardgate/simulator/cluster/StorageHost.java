@@ -1,5 +1,6 @@
 package io.shardgate.simulator.cluster;
 
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.ProcessClock;
@@ -31,7 +32,9 @@ public final class StorageHost extends DiskHost {
     final SharedProcess sharedProcess;
     private final int groupId;
     private final SimulatedCluster cluster;
-    private long thirdCopyIntervalNanos;
+
+    /** Starts at the default of {@code --third-copy-interval}. */
+    private long thirdCopyIntervalNanos = 20 * MILLISECOND;
 
     StorageHost(SimulatedCluster cluster, int groupId, String nodeId, SharedProcess sharedProcess) {
         super(cluster.getNetwork(), nodeId, cluster.getSettings().disk(), cluster.diskObservers);
