@@ -19,6 +19,8 @@ class ErasedReplyOfJoinedRetryTest {
     void retryAfterTheErasureDoesNotShareTheReplyOfOneFromBefore() {
         scenario.runCommand("SET", "{ann}:address", "first");
         scenario.awaitFirst(scenario.startPipeline(WRITE));
+        // A pending batch for the third copy has entries, so it would not be dropped, and would confirm the primary.
+        scenario.runForMillis(50);
         Fault lostConfirmations = scenario.network.dropMessages(envelope ->
                 envelope.message() instanceof Append append && append.entries().isEmpty());
         List<Reply> earlierRetry = scenario.startPipeline(WRITE);

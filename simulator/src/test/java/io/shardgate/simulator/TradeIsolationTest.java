@@ -65,6 +65,8 @@ class TradeIsolationTest extends TradeFixture {
                 .as("a session from before the trade reads through the lock")
                 .hasToString("nothing");
 
+        // The session's token allows a read from the asynchronous follower, which gets the decision in its next batch.
+        scenario.runForMillis(25);
         Reply seller = runOnOtherRouter("SESSION " + token + " EXISTS " + sellerKey);
         scenario.context.scheduler().scheduleAction(50 * Durations.MILLISECOND, delay::endFault);
 
