@@ -202,10 +202,8 @@ public final class FleetSimulation {
         Cost cost = measurePhase(() -> cluster.getCoordinators().stream()
                 .filter(host -> cluster.getMetadata().isLeader(host.getProcess()))
                 .forEach(Host::killProcess));
-        // A router that has backed off during a slow election subscribes only in the next phase.
-        long lateUpdateCount = measurePhase(() -> {}).traffic.mapUpdateCount();
         cluster.waitUntilHealthy();
-        addMeasurement(ELECTION_UPDATES, cost.traffic.mapUpdateCount() + lateUpdateCount, settings.routerCount());
+        addMeasurement(ELECTION_UPDATES, cost.traffic.mapUpdateCount(), settings.routerCount());
         addMeasurement("Election: map KB per router", cost.traffic.mapBytes(), 1e3 * settings.routerCount());
         addMeasurement("Election: map MB in total", cost.traffic.mapBytes(), 1e6);
         addMeasurement("Election: subscription MB in total", cost.traffic.subscriptionBytes(), 1e6);
