@@ -1,15 +1,19 @@
 package io.shardgate.router.connection;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,18 +24,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueueDelayTest {
     private static final int CAPACITY_PER_MILLI = 10;
     private static final String WRITE = "500 INCR b";
+    private static final String REFUSAL_DESCRIPTION = "the refusals after the end of the overload";
+
+    /** Half of the timeout of {@link #WRITE}. */
+    private static final int MAX_HOLD_MILLIS = 250;
 
     private record QueuedRequest(SentMessage<DataRequest> request, long sendMillis) {}
 
     private final RouterFixture fixture = RouterFixture.createWithShardCount(2);
     private final RecordingClient client = createClient("game");
     private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+    private final Map<Long, Long> arrivalMillisByCallId = new HashMap<>();
     private int utilizationPercent = 99;
     private int roundTripMillis = 1;
     private long nowMillis;
     private int nextCallId;
     private int answerCount;
     private long refusalCount;
+
+    /** Includes the wait in the router. */
     private long maxLatencyMillis;
 
     @ParameterizedTest
@@ -49,8 +60,23 @@ class QueueDelayTest {
 
         // The held calls use the spare capacity, or reach half of their timeout.
         runLoad(command, 6, 300);
+        assertThat(maxLatencyMillis).isLessThan(MAX_HOLD_MILLIS + expectedMaxLatencyMillis);
         runLoad(command, 6, 400);
+        assertThat(maxLatencyMillis).isLessThan(MAX_HOLD_MILLIS + expectedMaxLatencyMillis);
         assertThat(refusalCount).isZero();
+        assertThat(queue).hasSizeLessThan(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"500 GET b", WRITE})
+    @ExpectedFailure(REFUSAL_DESCRIPTION)
+    void refusalsEndWithTheOverload(String command) {
+        runLoad(command, 6, 500);
+        runLoad(command, 30, 2_500);
+
+        runLoad(command, 6, 400);
+
+        assertThat(refusalCount).as(REFUSAL_DESCRIPTION).isZero();
         assertThat(queue).hasSizeLessThan(20);
     }
 
@@ -142,6 +168,7 @@ class QueueDelayTest {
 
     private String createCall(String command) {
         nextCallId++;
+        arrivalMillisByCallId.put((long) nextCallId, nowMillis);
         // Distinct tokens keep the reads from joining each other.
         return "CALL " + nextCallId + " " + nextCallId + " 0 id-" + nextCallId + " " + command;
     }
@@ -171,10 +198,12 @@ class QueueDelayTest {
     private void answerDueRequests() {
         RoutingHints hints = new RoutingHints(1, 0, 0, false, utilizationPercent, -1);
         for (int index = 0; index < CAPACITY_PER_MILLI && !queue.isEmpty(); index++) {
-            long latencyMillis = nowMillis - queue.element().sendMillis();
-            if (latencyMillis >= roundTripMillis) {
-                fixture.sendReply(queue.remove().request(), ":1\r\n", 1, false, hints);
-                maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
+            if (nowMillis - queue.element().sendMillis() >= roundTripMillis) {
+                SentMessage<DataRequest> request = queue.remove().request();
+                fixture.sendReply(request, ":1\r\n", 1, false, hints);
+                long callId = request.message().tokenSequence();
+                long arrivalMillis = requireNonNull(arrivalMillisByCallId.get(callId));
+                maxLatencyMillis = Math.max(maxLatencyMillis, nowMillis - arrivalMillis);
                 answerCount++;
             }
         }
