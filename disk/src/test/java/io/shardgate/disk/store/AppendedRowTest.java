@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,11 +108,12 @@ class AppendedRowTest {
                         sequence);
             }
 
-            assertThat(pageKeys.stream()
-                            .mapToInt(key -> DiskFixtures.readRow(store, key).length)
-                            .average()
-                            .orElseThrow())
-                    .isLessThan(6_000);
+            IntSummaryStatistics rowBytes = pageKeys.stream()
+                    .mapToInt(key -> DiskFixtures.readRow(store, key).length)
+                    .summaryStatistics();
+            assertThat(rowBytes.getAverage()).isLessThan(6_000);
+            // The sequences seed the choice of the folds, so the maximum is the same in every run.
+            assertThat(rowBytes.getMax()).isLessThan(25_000);
         }
     }
 
