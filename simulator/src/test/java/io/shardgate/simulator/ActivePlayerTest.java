@@ -12,6 +12,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ class ActivePlayerTest {
     private static final int PLAYER_COUNT = 60;
     private static final int ITEM_COUNT = 300;
     private static final String ITEM = "x".repeat(150);
+    private static final String TASK_DESCRIPTION = "the worker tasks for the reads and writes of an active player";
 
     /** Covers the heads of a player and one page. */
     private static final long MAX_MISS_BYTES = 18 << 10;
@@ -207,16 +209,32 @@ class ActivePlayerTest {
     }
 
     @Test
-    void targetOfAMoveHasThePlayersThatWereActiveDuringIt() {
-        Fault copyStall = scenario.getPrimary(1).stallCopies();
-        long moveId = scenario.startMove(0, 1);
-        scenario.runForMillis(500);
+    @ExpectedFailure(TASK_DESCRIPTION)
+    void pagesThatActivePlayersReadAreCachedAfterAFailover() {
+        evictAllRows();
         activatePlayer();
-        copyStall.endFault();
-        scenario.awaitMove(moveId);
-        assertThat(scenario.fetchShard(0).groupId()).isOne();
+        readItem();
+        replacePrimary();
+
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void targetOfAMoveHasThePlayersThatWereActiveDuringIt() {
+        moveShardDuring(this::activatePlayer);
 
         assertWritesNeedNoWorker(0);
+    }
+
+    @Test
+    @ExpectedFailure(TASK_DESCRIPTION)
+    void targetOfAMoveHasThePagesThatActivePlayersReadDuringIt() {
+        moveShardDuring(() -> {
+            activatePlayer();
+            readItem();
+        });
+
+        assertNoWorkerIsNeeded(0);
     }
 
     @Test
@@ -310,6 +328,17 @@ class ActivePlayerTest {
         scenario.runForMillis(1_000);
     }
 
+    /** Moves shard 0 to group 1, and runs {@code workload} while the copy is stalled. */
+    private void moveShardDuring(Runnable workload) {
+        Fault copyStall = scenario.getPrimary(1).stallCopies();
+        long moveId = scenario.startMove(0, 1);
+        scenario.runForMillis(500);
+        workload.run();
+        copyStall.endFault();
+        scenario.awaitMove(moveId);
+        assertThat(scenario.fetchShard(0).groupId()).isOne();
+    }
+
     private void replacePrimary() {
         scenario.runForMillis(100);
         StorageHost primary = scenario.getPrimary(0);
@@ -345,7 +374,7 @@ class ActivePlayerTest {
                         .getElements())
                 .extracting(Reply::text)
                 .containsExactly("1", null);
-        assertThat(countWorkerTasks()).isEqualTo(taskCount);
+        assertThat(countWorkerTasks() - taskCount).as(TASK_DESCRIPTION).isZero();
     }
 
     private void buyItem(int player, int item) {
