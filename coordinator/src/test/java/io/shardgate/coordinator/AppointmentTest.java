@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
-import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult.Done;
@@ -15,9 +14,7 @@ import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,8 +80,19 @@ class AppointmentTest {
     }
 
     @Test
+    void blankMemberDoesNotCompleteThreeAfterAReelection() {
+        cluster.restartNode("a0");
+        cluster.restartNode("b0");
+        cluster.wipeNode("c0");
+        cluster.store.reelectInSameEpoch();
+        cluster.advanceTime(1_000);
+
+        assertThat(cluster.getGroup(0).isServing()).isFalse();
+    }
+
+    @Test
     void blankMemberCompletesThreeAfterATermOfAnEarlierRelease() {
-        Map<String, byte[]> contents = new TreeMap<>(cluster.store.contents);
+        Map<String, byte[]> contents = cluster.store.contents;
         GroupRecord group =
                 StoredMetadata.decodeEntries(contents).groups().getFirst().withBlankFollowerExclusion(false);
         contents.put(group.getKey(), StoredMetadata.encodeEntry(group, FormatLevels.MIN_SUPPORTED));
@@ -92,9 +100,7 @@ class AppointmentTest {
         cluster.restartNode("a0");
         cluster.restartNode("b0");
         cluster.wipeNode("c0");
-        cluster.store.reelectWith(contents);
-        cluster.advanceTime(1_000);
-        cluster.executeCommand(new AdminCommand.ResumeGroups(List.of(0)));
+        cluster.store.reelectInSameEpoch();
         cluster.advanceTime(1_000);
 
         assertThat(cluster.getGroup(0).isServing()).isTrue();

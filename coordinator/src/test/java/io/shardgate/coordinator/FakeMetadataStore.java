@@ -20,6 +20,7 @@ final class FakeMetadataStore implements MetadataStore {
     private final Environment environment;
     private Listener listener;
     private int electionCount;
+    private long metadataEpoch;
 
     FakeMetadataStore(Environment environment) {
         this.environment = environment;
@@ -27,9 +28,15 @@ final class FakeMetadataStore implements MetadataStore {
 
     /** Deposes the coordinator and elects it again, with the current contents. */
     void reelectCoordinator() {
+        metadataEpoch++;
+        reelectInSameEpoch();
+    }
+
+    /** Reelects the coordinator as after a failover that has lost no write, so that its groups need no confirmation. */
+    void reelectInSameEpoch() {
         electionCount++;
         listener.handleDeposed();
-        listener.handleElected(new TreeMap<>(contents), electionCount, 0);
+        listener.handleElected(new TreeMap<>(contents), metadataEpoch, 0);
     }
 
     void reelectWith(Map<String, byte[]> otherContents) {
