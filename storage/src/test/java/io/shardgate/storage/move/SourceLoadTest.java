@@ -55,6 +55,13 @@ class SourceLoadTest {
     }
 
     @Test
+    void recentlyStartedMoveToleratesAnOverloadOfOnlyOneSecond() {
+        runTicks(4_000, HIGH_RATE, 2);
+        runTicks(1_100, HIGH_RATE, 25);
+        assertThat(load.isOverloadPersistent()).isTrue();
+    }
+
+    @Test
     void longMoveToleratesALongerOverload() {
         runTicks(600_000, HIGH_RATE, 2);
         runTicks(25_000, HIGH_RATE, 100);
