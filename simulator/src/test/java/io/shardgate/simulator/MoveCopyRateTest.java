@@ -65,6 +65,9 @@ class MoveCopyRateTest {
         scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 10 * MILLISECOND));
         submitDeposits(scenario, groupId, 100);
         assertThat(getLastRate(copyRequests)).isEqualTo(32_000_000);
+        assertThat(streamLastRates(copyRequests).max().orElseThrow())
+                .as("the highest rate of a relay")
+                .isLessThanOrEqualTo(40_000_000);
 
         scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 0));
         copyStall.endFault();
@@ -77,11 +80,13 @@ class MoveCopyRateTest {
 
     /** Returns the limit of the first of the three members in the chain. */
     private static long getLastRate(List<Envelope> copyRequests) {
+        return streamLastRates(copyRequests).min().orElseThrow();
+    }
+
+    private static LongStream streamLastRates(List<Envelope> copyRequests) {
         return copyRequests.reversed().stream()
                 .limit(3)
-                .mapToLong(envelope -> ((CopyRequest) envelope.message()).bytesPerSecond())
-                .min()
-                .orElseThrow();
+                .mapToLong(envelope -> ((CopyRequest) envelope.message()).bytesPerSecond());
     }
 
     private static void submitDeposits(Scenario scenario, int shardId, int depositCount) {
