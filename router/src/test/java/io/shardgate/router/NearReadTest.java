@@ -44,6 +44,7 @@ class NearReadTest {
     @Test
     void sendsNoReadToAPrimaryThatIsOnlyAZoneNearer() {
         setLocations(OWN_ZONE, OTHER_ZONE, OTHER_ZONE);
+        assertThat(runReads("a0", 0)).doesNotContainKey("a0");
         assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
@@ -72,6 +73,7 @@ class NearReadTest {
             fixture.submitCommand("GET b");
             assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a0");
         }
+        assertThat(runReads("a0", 0)).doesNotContainKey("a0");
         assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
@@ -79,6 +81,7 @@ class NearReadTest {
     void doesNotPreferAPrimaryInAnotherRegion() {
         preferPrimaryReads();
         setLocations(OTHER_REGION, OTHER_ZONE, OTHER_ZONE);
+        assertThat(runReads("a0", 0)).doesNotContainKey("a0");
         assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
