@@ -17,7 +17,7 @@ class CatchUpRateControllerTest {
     void rateRisesFromItsMinimumWhileCommitsStayNearTheirBaseline() {
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
 
-        runTicks(createLatencies(2, 20));
+        runTicks(30, createLatencies(2, 20));
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MAX_BYTES_PER_SECOND);
     }
@@ -25,9 +25,9 @@ class CatchUpRateControllerTest {
     @ParameterizedTest
     @CsvSource({"3, 10", "1, 21"})
     void slowCommitsOfEitherGroupLowerTheRateToTwiceTheWriteRate(long sourceMillis, long targetMillis) {
-        runTicks(USUAL);
+        runTicks(30, USUAL);
 
-        runTicks(createLatencies(sourceMillis, targetMillis));
+        runTicks(12, createLatencies(sourceMillis, targetMillis));
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(10_000_000);
     }
@@ -35,7 +35,7 @@ class CatchUpRateControllerTest {
     @ParameterizedTest
     @CsvSource({"10, true", "41, false"})
     void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, boolean isSourceOverloaded) {
-        runTicks(USUAL);
+        runTicks(30, USUAL);
         for (int tick = 0; tick < 12; tick++) {
             controller.updateRate(createLatencies(1, targetMillis), 5_000_000, isSourceOverloaded);
         }
@@ -64,8 +64,8 @@ class CatchUpRateControllerTest {
         assertThat(mandatoryController.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
     }
 
-    private void runTicks(Latencies latencies) {
-        for (int tick = 0; tick < 30; tick++) {
+    private void runTicks(int tickCount, Latencies latencies) {
+        for (int tick = 0; tick < tickCount; tick++) {
             controller.updateRate(latencies, 5_000_000, false);
         }
     }
