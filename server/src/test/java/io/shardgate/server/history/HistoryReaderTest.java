@@ -187,6 +187,11 @@ class HistoryReaderTest implements HistoryReader.Listener {
         writes.clear();
         gaps.clear();
 
+        resumeReader(position).readNewPoints();
+
+        assertThat(gaps).isEmpty();
+        assertThat(writes).isEmpty();
+
         // Without its digest, the position makes the reader repeat the point.
         resumeReader(new FeedPosition(4, position.pointMillis(), 0, position.sequence(), 0))
                 .readNewPoints();
