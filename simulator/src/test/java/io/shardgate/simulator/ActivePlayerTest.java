@@ -312,6 +312,8 @@ class ActivePlayerTest {
 
     /** Misses a page of player 0 on each member that answers reads. */
     private void readItem() {
+        // The asynchronous follower answers these only after its next batch.
+        scenario.runForMillis(50);
         for (int index = 0; index < 8; index++) {
             scenario.runCommand("HGET", "{a0}:items", "i0");
         }

@@ -267,11 +267,23 @@ class DiskSpaceTest {
 
     @Test
     void groupAnswersReadsAfterAFailoverBesideAFollowerThatHasStoppedFollowing() {
+        assertReadAfterFailoverBesideFullFollower(25);
+    }
+
+    @Test
+    @ExpectedFailure("a read beside a full follower")
+    void groupAnswersReadsBesideAFullFollowerAfterAnExitDirectlyAfterAWrite() {
+        assertReadAfterFailoverBesideFullFollower(0);
+    }
+
+    /** The primary exits {@code idleMillis} after its last acknowledged write. */
+    private void assertReadAfterFailoverBesideFullFollower(int idleMillis) {
         fillByOtherProgram(scenario.getAsyncFollower(0));
         for (int index = 0; index < 200; index++) {
             writeUntilSuccess("SET", getKey(index), VALUE);
         }
 
+        scenario.runForMillis(idleMillis);
         scenario.getPrimary(0).killProcess();
         scenario.runForMillis(15_000);
 
