@@ -74,6 +74,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Moves against control windows](control-windows.md)
 - [When a member may delete a store that it no longer uses](unused-stores.md)
 - [A move on a busy host: an eighth of the cores](background-affinity.md)
+- [Where the time goes after page directories and pipelined commits](time-after-directories.md)
 - [A faster copy, further rounds, and a deadline](copy-rounds.md)
 - [Warming a move's target up](target-warm-up.md)
 
