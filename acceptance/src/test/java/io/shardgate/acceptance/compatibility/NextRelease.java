@@ -46,7 +46,7 @@ final class NextRelease {
                     "interface ControlEntry \\{",
                     "$0@Tag(value = 900, level = NEXT_LEVEL) record NextLevelEntry(@Tag(1) String text) implements ControlEntry {}"),
             new Edit("GroupState.java", "case FormatLevelRaise ", "case ControlEntry.NextLevelEntry _ -> {} $0"),
-            new Edit("RunningNode.java", "void handleTick\\(\\) \\{", """
+            new Edit("RunningNode.java", "void tickRole\\(\\) \\{", """
                     $0
                     if (roles.findServingPrimary() != null && data.state().getFormatLevel() == NEXT_LEVEL) {
                         roles.findServingPrimary().appendControlEntry(
