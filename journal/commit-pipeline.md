@@ -54,3 +54,8 @@ the last run is the fair one.
 
 What stands in the way of 1.1 ms: the routers' tick holds a request for 0.7 ms on average; without it, at 8,000 writes/s, the median was 1.2 to 1.3 ms. The effect on the slowest write of a move, and
 that of a real network, were not measured.
+
+## The commit index beside a lagging member
+
+The scripted simulations first kept a third-copy interval of 0, and so missed an outage of the new default. The primary delayed a message that carried only the commit index. If it exited then, and the third member's
+volume was full, its successor could not commit, and refused fresh reads of an acknowledged write's shard. The commit index is now sent at once while the third member lags (`DiskSpaceTest`), and the simulations use the default.

@@ -271,7 +271,6 @@ class DiskSpaceTest {
     }
 
     @Test
-    @ExpectedFailure("a read beside a full follower")
     void groupAnswersReadsBesideAFullFollowerAfterAnExitDirectlyAfterAWrite() {
         assertReadAfterFailoverBesideFullFollower(0);
     }

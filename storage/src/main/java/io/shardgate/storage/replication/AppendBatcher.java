@@ -65,7 +65,10 @@ final class AppendBatcher {
     boolean flushLinks(long probeWaitNanos) {
         FollowerLink syncLink = roles.getSyncLink();
         FollowerLink asyncLink = roles.getAsyncLink();
-        boolean isCommitIndexUrgent = syncLink.hasUnsentEntryOrProbe() || syncLink.hasReadersOfNewCommits();
+        // Beside a lagging third member, a successor may be unable to commit, and then serves only what it knows as
+        // committed.
+        boolean isCommitIndexUrgent =
+                syncLink.hasUnsentEntryOrProbe() || syncLink.hasReadersOfNewCommits() || roles.isAsyncFollowerLagging();
         boolean isCommitIndexDelayed = flushOrDelay(syncLink, isCommitIndexUrgent ? 0 : CHECK_INTERVAL_NANOS);
         // The other follower cannot speed up a commit that still waits for the primary's own sync.
         long ackWaitNanos = syncLink.getDurableIndex() < log.getDurableIndex() ? syncLink.getLagNanos() : 0;
