@@ -25,4 +25,7 @@ This is the brief's rate on one shard, but not its size: the shards have 1 GB an
 - **The tail has moved from the switch to the copy and the catch-up.** Three of six moves stalled there, while the host withheld almost no CPU time. The stalls are not traced, and the runs did not divide the time into computing, disk and waiting.
   Untested candidates are the new work of those phases: the rehearsed requests, the preloading, the faster copy on the shared disk, and the change from batched to immediate third copies when a move starts.
 
+**Saturation has become slower** ([runs](../docs/performance.md#cpu-time-with-small-players)). By the medians, the router takes 15.3 instead of 11.6 µs for each operation, and the storage nodes 20.4 instead of 14.8.
+That is not traced. Untested candidates are the router's queue, which serves the newest calls first, the smaller batches of pipelined commits, and the reads on one follower.
+
 **What stands in the way of 15 ms** is those stalls first, and then the control's floor.
